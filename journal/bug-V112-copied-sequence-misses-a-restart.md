@@ -1,9 +1,9 @@
 # V112: a copied sequence misses a later RESTART
 
-Open. `docs/history.md` says that copied sequences continue after their last values. After `RESTART 1000` and an
+Fixed. `docs/history.md` says that copied sequences continue after their last values. After `RESTART 1000` and an
 insert, a clone of a version before the restart generates 33, so it later repeats values that the source has returned.
-The restore of a dropped table uses the same function, but was not tested.
+The restore of a dropped table uses the same function.
 
 `copy_sequence` in `src/sql/ddl/sequence_restore.cpp` reads the counter that the past definition names.
 
-Proposed fix, not tried: also read the counter of the sequence's last definition, and continue after the further position.
+It now also reads the counter of the sequence's last definition, which for a dropped one comes from the history, and continues after the further position.

@@ -77,6 +77,8 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | V103 | [A proxy's refusal was reported as a failed connection](bug-V103-refused-tunnel.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::names_the_status_of_a_refused_tunnel` |
 | V104 | [`no_proxy` did not match a name with a trailing dot](bug-V104-trailing-dot-in-no-proxy.md) | fixed | `tests/unit/object_store/proxy_selection_test.cpp::matches_a_domain_only_if_its_labels_end_the_host` |
 | V105 | [A window's keys changed the type of an IN list](bug-V105-window-call-in-a-list.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[in_lists]` |
+| V111 | [A clone shares the counter of a fully reserved sequence](bug-V111-clone-shares-a-sequence-counter.md) | fixed | `tests/cluster/test_restored_sequences.py::test_clone_of_a_fully_reserved_sequence_has_its_own_counter` |
+| V112 | [A copied sequence misses a later RESTART](bug-V112-copied-sequence-misses-a-restart.md) | fixed | `tests/cluster/test_restored_sequences.py::test_restored_sequence_continues_after_a_later_restart` |
 | V131 | [A table's first index merge brought erased keys back](bug-V131-merge-outlasts-vacuum.md) | fixed | `tests/cluster/test_merged_index.py::test_first_merge_keeps_no_key_that_vacuum_full_has_erased` |
 | V51 | [A successor with stalled snapshot writes kept the lease for minutes](bug-V51-stalled-snapshot-keeps-lease.md) | fixed | `tests/faults/test_commit_replacement.py::test_successor_that_cannot_write_a_checkpoint_is_replaced` |
 | V52 | [A stalled truncation blocked commits after a short expiry of the lease](bug-V52-truncation-blocks-commits.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::stalled_truncation_does_not_delay_the_checkpoint_of_a_contested_slot` |

@@ -1,13 +1,12 @@
 """The sequences of a restored table."""
 
-import pytest
+from support.statements import expect_error
 
 
 def fetch_value(connection, query):
     return connection.execute(query).fetchone()[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V111: the counter is shared")
 def test_clone_of_a_fully_reserved_sequence_has_its_own_counter(cluster):
     with cluster.connect() as connection:
         connection.execute(
@@ -18,9 +17,11 @@ def test_clone_of_a_fully_reserved_sequence_has_its_own_counter(cluster):
         connection.execute(f"RESTORE TABLE bounded FOR SYSTEM_VERSION AS OF {lsn} INTO clone")
         connection.execute("SELECT setval('clone_id_seq', 1, false)")
         assert fetch_value(connection, "INSERT INTO bounded DEFAULT VALUES RETURNING id") == 2
+        connection.execute(f"RESTORE TABLE bounded FOR SYSTEM_VERSION AS OF {lsn} INTO exhausted")
+        with expect_error("2200H"):
+            connection.execute("INSERT INTO exhausted DEFAULT VALUES")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V112: the former counter is read")
 def test_restored_sequence_continues_after_a_later_restart(cluster):
     with cluster.connect() as connection:
         connection.execute("CREATE TABLE restarted (id serial)")
@@ -30,3 +31,6 @@ def test_restored_sequence_continues_after_a_later_restart(cluster):
         connection.execute("INSERT INTO restarted DEFAULT VALUES")
         connection.execute(f"RESTORE TABLE restarted FOR SYSTEM_VERSION AS OF {lsn} INTO copied")
         assert fetch_value(connection, "INSERT INTO copied DEFAULT VALUES RETURNING id") > 1000
+        connection.execute("DROP TABLE restarted")
+        connection.execute(f"RESTORE TABLE restarted FOR SYSTEM_VERSION AS OF {lsn}")
+        assert fetch_value(connection, "INSERT INTO restarted DEFAULT VALUES RETURNING id") > 1000

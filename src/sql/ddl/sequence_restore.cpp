@@ -1,4 +1,9 @@
+#include "catalog/catalog.h"
 #include "common/cryptography.h"
+#include "history/history_reader.h"
+#include "history/history_service.h"
+#include "log/history_format.pb.h"
+#include "log/log_format.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/sequence_counters.h"
@@ -7,10 +12,56 @@
 namespace fenceline::ddl {
 namespace {
 
+/// Returns today's definition of the sequence `past`, or the one that it had when it was dropped.
+Task<Result<SequenceDefinition>> load_last_definition(const StatementContext& context,
+                                                      const TableEntry& past, Lsn past_lsn) {
+  const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
+  Result<TableChange> last = TableChange{past.id};
+  if (const TableEntry* current = snapshot->find_table(past.id)) {
+    last->new_entry = *current;
+  } else {
+    CommitScan scan{past_lsn.get_next()};
+    scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+      const auto drop = std::ranges::find_if(commit.undo_changes(), [&](const auto& change) {
+        return change.table_id() == past.id.value && !change.has_base_version();
+      });
+      if (drop != commit.undo_changes().end()) last = decode_change(*drop);
+      return drop == commit.undo_changes().end();
+    };
+    CO_RETURN_IF_ERROR(co_await context.history->scan_commits(scan, *context.interruption));
+  }
+  CO_ASSIGN_OR_RETURN(const TableChange change, std::move(last));
+  const TableEntry entry = change.new_entry.value_or(past);
+  CO_ASSIGN_OR_RETURN(const auto version,
+                      co_await context.catalog->load_table(entry, context.interruption.get()));
+  co_return version->definition->sequence.value();
+}
+
+/// Returns the value of `sequence` that follows both its own counter and that of `last`, which
+/// RESTART may have replaced. It exceeds the limit of an exhausted sequence.
+Task<Result<std::int64_t>> find_unused_value(const StatementContext& context,
+                                             const SequenceDefinition& sequence,
+                                             const SequenceDefinition& last,
+                                             std::string_view name) {
+  CO_ASSIGN_OR_RETURN(const SequencePosition past_position,
+                      co_await read_counter(context, sequence));
+  CO_ASSIGN_OR_RETURN(const SequencePosition last_position, co_await read_counter(context, last));
+  const auto get_next_value = [&](SequencePosition position) {
+    return Int128{position.value} + (position.is_called ? sequence.increment : 0);
+  };
+  const auto [lower, upper] =
+      std::minmax({get_next_value(past_position), get_next_value(last_position)});
+  const Int128 value = sequence.increment > 0 ? upper : lower;
+  if (value == static_cast<std::int64_t>(value)) co_return static_cast<std::int64_t>(value);
+  co_return make_error(ErrorCode::kSequenceLimitExceeded,
+                       "cannot copy sequence \"{}\": it has reached the limit of bigint", name);
+}
+
 /// Gives `table` a sequence that continues after every value that `past` has returned, also since
 /// its position. It has its own counter, so that setval() on a clone cannot rewind the source.
 Task<Result<QualifiedName>> copy_sequence(Environment& environment, TableEditor& table,
-                                          const TableState& past, bool prefers_former_name) {
+                                          const TableState& past, Lsn past_lsn,
+                                          bool prefers_former_name) {
   SequenceDefinition sequence = past.version->definition->sequence.value();
   QualifiedName name{table.get_name().schema, past.entry.name.name};
   if (prefers_former_name) {
@@ -20,13 +71,12 @@ Task<Result<QualifiedName>> copy_sequence(Environment& environment, TableEditor&
     const std::string& column = table.get_definition().get_column(sequence.owning_column).name;
     CO_ASSIGN_OR_RETURN(name.name, co_await table.reserve_name("", column, "seq"));
   }
-  CO_ASSIGN_OR_RETURN(const SequencePosition position,
-                      co_await read_counter(environment.context, sequence));
-  // An exhausted sequence keeps its counter, and so stays exhausted.
-  if (const auto range = compute_next_range(sequence, name.name, position, 1)) {
-    sequence.counter_id = generate_random_bytes(sequence.counter_id.size());
-    sequence.first_value = range->end.value;
-  }
+  CO_ASSIGN_OR_RETURN(const SequenceDefinition last,
+                      co_await load_last_definition(environment.context, past.entry, past_lsn));
+  CO_ASSIGN_OR_RETURN(
+      sequence.first_value,
+      co_await find_unused_value(environment.context, sequence, last, past.entry.name.name));
+  sequence.counter_id = generate_random_bytes(sequence.counter_id.size());
   sequence.owning_table = table.get_id();
   TableEditor editor(environment.get_transaction(), name, table.get_definition().owner);
   for (const ColumnDefinition& column : past.version->definition->columns)
@@ -56,8 +106,9 @@ Task<Status> restore_owned_sequences(Environment& environment, TableEditor& tabl
     if (current != owned.end()) {
       name = current->entry.name;
     } else {
-      CO_ASSIGN_OR_RETURN(name, co_await copy_sequence(environment, table, sequence,
-                                                       table.get_name() == past.entry.name));
+      CO_ASSIGN_OR_RETURN(
+          name, co_await copy_sequence(environment, table, sequence, past_snapshot.get_lsn(),
+                                       table.get_name() == past.entry.name));
     }
     new_names[quote_qualified_name(entry->name)] = quote_qualified_name(name);
   }
