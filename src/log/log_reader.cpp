@@ -74,7 +74,7 @@ void LogReader::check_lease(const proto::Lease& lease) {
 
 void LogReader::add_durable_slot(const SharedBytes& bytes) {
   const Result<proto::LogSlot> slot = decode_slot(bytes);
-  if (!slot || slot->index() < state_.next_slot) return;
+  if (effects_.is_stopped() || !slot || slot->index() < state_.next_slot) return;
   if (state_.is_next_slot(*slot)) return apply_slot(*slot, bytes);
   require_slots(slot->index(), fmt::format("the primary wrote {}", format_slot_key(slot->index())));
   if (early_slots_.size() < kMaxEarlySlotCount) early_slots_.emplace(slot->index(), bytes);
