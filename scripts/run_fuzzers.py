@@ -14,7 +14,11 @@ TESTS_DIRECTORY = Path(__file__).resolve().parent.parent / "tests"
 RUN_COUNTS = {
     "column_chunk": 100_000,
     "copy": 100_000,
+    "derived_entry": 50_000,
+    "fragment_request": 50_000,
     "import": 10_000,
+    "key_counts": 100_000,
+    "packed_page": 50_000,
     "pattern": 20_000,
     "peer_message": 30_000,
     "proxy": 50_000,
