@@ -29,6 +29,12 @@ bool visit_if_in_bounds(const CommitScan& scan, const proto::HistoryCommit& comm
   return lsn < scan.first_lsn || lsn > scan.last_lsn || scan.visit_commit(commit);
 }
 
+Task<Status> await_segment(Task<Result<proto::HistorySegment>> load,
+                           Result<proto::HistorySegment>& target) {
+  target = co_await std::move(load);
+  co_return Status();
+}
+
 }  // namespace
 
 ObjectLoader make_store_loader(ObjectReader& reader) {
@@ -83,9 +89,8 @@ Task<Result<bool>> HistoryReader::scan_segments(const SegmentList& references,
   for (std::size_t start = 0; start < selected.size(); start += kMaxConcurrentSegmentReads) {
     std::vector<Result<proto::HistorySegment>> segments(
         std::min(kMaxConcurrentSegmentReads, selected.size() - start));
-    const auto load_selected_segment = [&](std::size_t index) -> Task<Status> {
-      segments[index] = co_await load_segment(*selected[start + index]);
-      co_return Status();
+    const auto load_selected_segment = [&](std::size_t index) {
+      return await_segment(load_segment(*selected[start + index]), segments[index]);
     };
     CO_RETURN_IF_ERROR(
         co_await run_concurrently(segments.size(), segments.size(), load_selected_segment));

@@ -102,17 +102,8 @@ class Verifier {
       const auto level =
           pending.begin()->second | std::views::values | std::ranges::to<std::vector>();
       pending.erase(pending.begin());
-      const auto verify_entry = [&](std::size_t index) -> Task<Status> {
-        const auto& [lsn, object] = level[index];
-        ++report.history_object_count;
-        report.history_byte_count += object.size;
-        CO_ASSIGN_OR_RETURN(const ObjectResult children, co_await check_object(object));
-        if (children.objects) {
-          for (const ObjectReference& child : *children.objects) add_object(lsn, child);
-        } else {
-          report.intact_history_lsn = std::max(report.intact_history_lsn.value_or(lsn), lsn);
-        }
-        co_return Status();
+      const auto verify_entry = [&](std::size_t index) {
+        return verify_former_object(level[index].first, level[index].second, add_object);
       };
       CO_RETURN_IF_ERROR(
           co_await run_concurrently(level.size(), kMaxConcurrentReads, verify_entry));
@@ -178,6 +169,20 @@ class Verifier {
   VerificationReport report;
 
  private:
+  Task<Status> verify_former_object(
+      Lsn lsn, ObjectReference object,
+      absl::FunctionRef<void(Lsn, const ObjectReference&)> add_child) {
+    ++report.history_object_count;
+    report.history_byte_count += object.size;
+    CO_ASSIGN_OR_RETURN(const ObjectResult children, co_await check_object(object));
+    if (children.objects) {
+      for (const ObjectReference& child : *children.objects) add_child(lsn, child);
+    } else {
+      report.intact_history_lsn = std::max(report.intact_history_lsn.value_or(lsn), lsn);
+    }
+    co_return Status();
+  }
+
   struct ObjectResult {
     /// Its children, or why it is missing or damaged.
     Result<std::vector<ObjectReference>> objects;

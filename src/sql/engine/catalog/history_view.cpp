@@ -38,6 +38,14 @@ IntegerRange find_range(const HistoryFilter& filter, std::string_view column) {
   return range;
 }
 
+Task<Status> add_table_if_readable(const StatementContext& context, const TableEntry& entry,
+                                   std::set<TableId>& tables) {
+  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, entry));
+  if ((get_privileges(*context.authorization, *version->definition) & kSelectPrivilege) != 0)
+    tables.insert(entry.id);
+  co_return Status();
+}
+
 Task<Result<std::set<TableId>>> list_readable_tables(const StatementContext& context,
                                                      const HistoryFilter& filter) {
   std::vector<const TableEntry*> entries = context.get_newest_snapshot().list_tables();
@@ -45,11 +53,8 @@ Task<Result<std::set<TableId>>> list_readable_tables(const StatementContext& con
     return filter.table_name && entry->name.name != *filter.table_name;
   });
   std::set<TableId> tables;
-  const auto add_if_readable = [&](std::size_t index) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entries[index]));
-    if ((get_privileges(*context.authorization, *version->definition) & kSelectPrivilege) != 0)
-      tables.insert(entries[index]->id);
-    co_return Status();
+  const auto add_if_readable = [&](std::size_t index) {
+    return add_table_if_readable(context, *entries[index], tables);
   };
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(entries.size(), kMaxConcurrentLoads, add_if_readable));
