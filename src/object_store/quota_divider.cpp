@@ -75,7 +75,8 @@ double grant_paced_rates(double total, double fill_rate, std::span<const StoreDe
       quota.paced_rates[index] += rate;
     total -= sum_rates(rates);
   }
-  return total;
+  // Rounding can make the sum of the rates exceed `total`.
+  return std::max(total, 0.0);
 }
 
 /// Meets `demands` max-min fairly. Half of what remains of `total` is spread evenly, and half in
