@@ -93,13 +93,13 @@ TEST_P(PieceFilesTest, reports_a_truncated_piece_as_lost_and_closes_its_file) {
 TEST_P(PieceFilesTest, releases_the_reads_of_a_loop_that_is_destroyed) {
   const std::weak_ptr<const File> file = store_.open_piece(piece_);
   if (file.expired()) GTEST_SKIP() << "the kernel refuses openat2";
-  const auto read_file = [&]() -> Task<> {
+  const auto read_file = [](std::weak_ptr<const File> source) -> Task<> {
     const ByteRange range{0, 100'000};
-    co_await read_through_ring(file.lock(), range);
+    co_await read_through_ring(source.lock(), range);
   };
   {
     const EventLoop loop("test");
-    for (int index = 0; index < 100; ++index) spawn_task(loop.get_executor(), read_file());
+    for (int index = 0; index < 100; ++index) spawn_task(loop.get_executor(), read_file(file));
     EXPECT_TRUE(block_on(loop.get_executor(), make_ready_task(true)));
   }
   store_.erase_piece(piece_.id);
