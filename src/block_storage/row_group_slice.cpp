@@ -225,6 +225,13 @@ Result<std::string> evaluate_slice(std::span<const ColumnPage> pages,
   return SliceEvaluator(types, selector).encode_slice(pages);
 }
 
+std::string encode_slice(const RowBatch& batch) {
+  std::string slice;
+  append_varint(slice, batch.row_count);
+  for (const auto& column : batch.columns) append_column(slice, *column);
+  return slice;
+}
+
 std::size_t get_slice_row_count(std::string_view slice) { return ByteReader(slice).read_varint(); }
 
 Result<RowBatch> decode_slice(std::string_view slice,

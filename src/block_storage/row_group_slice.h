@@ -40,6 +40,9 @@ ChunkLocation locate_chunk(const Block& block, const RowGroup& row_group, Column
                                                  std::span<const std::optional<ChunkType>> types,
                                                  const RowSelector& selector);
 
+/// Returns the slice of `batch`, which has all rows of its columns.
+std::string encode_slice(const RowBatch& batch);
+
 using SliceTypes = absl::InlinedVector<std::optional<ChunkType>, 32>;
 
 /// `slice` is a result of `evaluate_slice`, and not empty.

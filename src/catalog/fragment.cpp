@@ -8,6 +8,7 @@
 #include "catalog/lookup_admission.h"
 #include "catalog/manifest_rows.h"
 #include "catalog/scan_constraint.h"
+#include "catalog/slice_totals.h"
 #include "common/concurrency.h"
 #include "common/record_codec.h"
 
@@ -68,6 +69,10 @@ class FragmentEvaluator {
     FragmentResult result;
     CO_RETURN_IF_ERROR(co_await reader_->read_rows(entry, query_.limit, result.bytes));
     if (reader_->is_declined()) co_return Status();
+    if (!query_.total_roles.empty()) {
+      CO_ASSIGN_OR_RETURN(result.bytes,
+                          compute_totals(result.bytes, rows_.types, query_.total_roles));
+    }
     results_[index] =
         memory.insert_derived(object.get_extent(), request_.fragment, std::move(result));
     co_return Status();

@@ -18,8 +18,14 @@ namespace fenceline {
 
 /// A request that would read more row groups than this, beyond one for each manifest, is declined.
 inline constexpr std::size_t kMaxExtraRowGroupCount = 32;
-/// A protobuf arena of this size holds the messages of a usual request.
-inline constexpr std::size_t kMessageArenaSize = 2048;
+
+/// How an aggregation uses a column. See slice_totals.h.
+enum class TotalRole : std::uint8_t {
+  kUnused,
+  kKey,    ///< It groups by the value.
+  kMonth,  ///< It groups by the month of a date.
+  kSum,    ///< It counts or sums the values.
+};
 
 /// A superset of the rows that a lookup needs. Its positions are indexes into its columns.
 struct RowQuery {
@@ -38,6 +44,9 @@ struct RowQuery {
   /// Applies to each manifest: its rows begin, in the direction of `limit`, with the first
   /// `limit.count` matches. Unlimited unless every row of the only key range matches.
   MatchLimit limit;
+  /// Empty, or one for each column, and an owner then returns totals. Empty unless every row of the
+  /// only key range matches.
+  std::vector<TotalRole> total_roles;
 };
 
 /// Calls `select(block, row_group)` for the row groups of `manifest` that overlap `ranges`, in the
@@ -56,7 +65,8 @@ std::string encode_fragment(const RowQuery& query, std::span<const ChunkType> ty
                             std::span<const KeyRange> search_ranges, const KeyRange& bounds);
 
 /// The matches of one fragment in one manifest, in key order. A record with two sized fields for
-/// each row group: its slice (row_group_slice.h), and a proto::AbsentColumns.
+/// each row group: its slice (row_group_slice.h), and a proto::AbsentColumns. With totals, a third
+/// field has the weights of the rows, or is empty if they are not merged.
 struct FragmentResult {
   std::size_t get_memory_size() const { return bytes.capacity(); }
 

@@ -8,6 +8,7 @@
 #include "block_storage/row_group_slice.h"
 #include "catalog/fragment.pb.h"
 #include "catalog/fragment_request.h"
+#include "catalog/slice_totals.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
 #include "common/record_codec.h"
@@ -230,7 +231,8 @@ class FragmentDispatcher {
     for (RecordReader result(bytes); !result.is_at_end();) {
       const std::string_view slice = result.read_sized_bytes();
       Result<RowBatch> batch = decode_rows(slice, result.read_sized_bytes());
-      is_declined_ |= !batch;
+      is_declined_ |= !batch || (!query_.total_roles.empty() &&
+                                 !append_weights(result.read_sized_bytes(), *batch));
       if (batch) input.row_count += input.batches.emplace_back(*std::move(batch)).row_count;
     }
   }

@@ -81,6 +81,8 @@ std::string encode_fragment(const RowQuery& query, std::span<const ChunkType> ty
   append_varint(output, query.filter_position);
   append_varint(output, query.filter_values.size());
   for (const std::string_view value : query.filter_values) append_sized_bytes(output, value);
+  append_varint(output, query.total_roles.size());
+  for (const TotalRole role : query.total_roles) append_varint(output, std::to_underlying(role));
   append_varint(output, query.limit.is_limited() ? 1 : 0);
   if (query.limit.is_limited()) {
     append_varint(output, query.limit.count);
@@ -108,10 +110,14 @@ Result<RowRequest> decode_fragment(std::string_view bytes) {
   rows.bounds = read_range(input);
   query.filter_position = input.read_varint();
   read_list(input, query.filter_values, &RecordReader::read_sized_bytes);
+  read_list(input, query.total_roles,
+            [](RecordReader& fields) { return static_cast<TotalRole>(fields.read_varint()); });
   if (input.read_varint() != 0) query.limit = {input.read_varint(), input.read_varint() != 0};
   const auto is_column = [&](std::size_t position) { return position < query.columns.size(); };
   if (input.get_remainder() != kTerminator ||
       !std::ranges::all_of(query.key_positions, is_column) ||
+      (!query.total_roles.empty() && (query.total_roles.size() != query.columns.size() ||
+                                      std::ranges::max(query.total_roles) > TotalRole::kSum)) ||
       (!query.filter_values.empty() && !is_column(query.filter_position))) {
     return make_malformed_error();
   }

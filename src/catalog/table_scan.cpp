@@ -259,10 +259,19 @@ bool TableScan::enforces_constraint(ColumnId column) const {
   return query_.key_ranges.size() == 1 && std::ranges::contains(get_key_columns(), column);
 }
 
+bool TableScan::matches_whole_key_range() const {
+  return query_.key_ranges.size() == 1 && locators_.empty() &&
+         constraints_.get_all().size() == key_column_count_;
+}
+
 void TableScan::apply_limit(MatchLimit limit) {
-  const bool is_exact = query_.key_ranges.size() == 1 && locators_.empty() &&
-                        constraints_.get_all().size() == key_column_count_;
-  if (is_exact && limit.is_limited()) query_.limit = limit;
+  if (matches_whole_key_range() && limit.is_limited()) query_.limit = limit;
+}
+
+void TableScan::apply_totals(std::vector<TotalRole> roles) {
+  if (!matches_whole_key_range() || can_apply_index()) return;
+  roles.resize(query_.columns.size(), TotalRole::kUnused);
+  query_.total_roles = std::move(roles);
 }
 
 bool TableScan::has_countable_limit() const {

@@ -51,6 +51,9 @@ class TableScan {
   /// If every row of the key range matches, lets the scan omit the rows of each manifest that
   /// follow its first `limit.count`. Call it after `apply_index`.
   void apply_limit(MatchLimit limit);
+  /// Under the same condition, lets `read_slices` return totals (slice_totals.h). A batch of those
+  /// has their weights after `get_columns()`. `roles` are those of the leading columns.
+  void apply_totals(std::vector<TotalRole> roles);
   /// Whether that limit applies to one value of the first key column, so that key counts
   /// (key_counts.h) tell which row groups reach it.
   bool has_countable_limit() const;
@@ -102,6 +105,7 @@ class TableScan {
                                                      std::size_t shared_limit = 0) const;
 
  private:
+  bool matches_whole_key_range() const;
   void select_partitions();
   void apply_inline_filters(const ColumnConstraint& constraint);
   void select_index();

@@ -1,6 +1,7 @@
-// Input: a fragment request, or a fragment.
+// Input: a fragment request, a fragment, or the weights of a slice.
 
 #include "catalog/fragment_request.h"
+#include "catalog/slice_totals.h"
 #include "fuzzer.h"
 
 namespace fenceline {
@@ -10,6 +11,8 @@ void check_input(std::string_view input) {
     const std::string bytes = encode_fragment_request(*request);
     FENCELINE_ASSERT(decode_fragment_request(bytes).transform(encode_fragment_request) == bytes);
   }
+  if (RowBatch batch{.row_count = 3}; append_weights(input, batch) && !input.empty())
+    FENCELINE_ASSERT(batch.columns.at(0)->size() == batch.row_count);
   const auto encode_rows = [](const RowRequest& rows) {
     return encode_fragment(rows.query, rows.types, rows.search_ranges, rows.bounds);
   };

@@ -16,9 +16,10 @@ using enum Aggregate::Function;
 
 class Accumulator {
  public:
-  void add_row(const Aggregate& aggregate, const Row* row, Evaluation& evaluation) {
+  void add_row(const Aggregate& aggregate, const Row* row, std::int64_t weight,
+               Evaluation& evaluation) {
     if (aggregate.filter && !aggregate.filter->evaluate(row, evaluation).is_true()) return;
-    if (aggregate.arguments.empty()) return void(++count_);
+    if (aggregate.arguments.empty()) return void(count_ += weight);
     const Datum value = aggregate.arguments[0].evaluate(row, evaluation);
     if (value.is_null() || (aggregate.is_distinct && !distinct_values_.insert(value).second))
       return;
@@ -28,7 +29,7 @@ class Accumulator {
       evaluation.count_memory(prefix.size() + value.bytes.size());
       text_.append(prefix).append(value.bytes);
     }
-    if (count_++ == 0) {
+    if (std::exchange(count_, count_ + weight) == 0) {
       value_ = value;
     } else if (aggregate.function == kSum || aggregate.function == kAverage) {
       value_ = add_numbers(value_, value);
@@ -84,8 +85,10 @@ Task<Status> Execution::run_step(const Aggregation& step, PlanRun& run) {
   };
   CO_RETURN_IF_ERROR(co_await process_all(rows.size(), [&](std::size_t position) {
     const PlanRow& row = rows[sorted.order[position]];
+    const auto weight =
+        static_cast<std::int64_t>(step.weight ? step.weight->evaluate(row.row, *this).number : 1);
     for (auto&& [accumulator, aggregate] : std::views::zip(accumulators, step.aggregates))
-      accumulator.add_row(aggregate, row.row, *this);
+      accumulator.add_row(aggregate, row.row, weight, *this);
     const bool ends_group =
         position + 1 == rows.size() || sorted.starts_group(position + 1, step.group_key_count);
     if (!ends_group && step.frame != kUntilRow &&

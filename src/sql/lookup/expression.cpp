@@ -133,23 +133,6 @@ bool is_cast(Bound bound, TypeId source, TypeId target) {
          bound->arguments[0]->type == DataType{source};
 }
 
-/// Returns the date or timestamp of `date_trunc('month', value)`, or of its cast to date; or null.
-Bound match_month(Bound bound) {
-  using enum TypeId;
-  if (is_cast(bound, kTimestampTz, kDate) || is_cast(bound, kTimestamp, kDate))
-    bound = bound->arguments[0];
-  if (bound->kind != BoundKind::kCall || bound->name != "date_trunc" ||
-      bound->arguments.size() != 2 || bound->type.id == kInterval ||
-      bound->arguments[0]->kind != BoundKind::kConstant ||
-      *bound->arguments[0]->value != Value("month")) {
-    return nullptr;
-  }
-  const Bound value = bound->arguments[1];
-  return is_cast(value, kDate, kTimestampTz) || is_cast(value, kDate, kTimestamp)
-             ? value->arguments[0]
-             : value;
-}
-
 /// The key of monthly totals, for which `general` would take most of a lookup's time. It remembers
 /// the last month, which most rows share.
 Function compile_month(Expression value, const DataType& source, const DataType& target,
@@ -180,6 +163,22 @@ Function compile_month(Expression value, const DataType& source, const DataType&
 }
 
 }  // namespace
+
+Bound match_month(Bound bound) {
+  using enum TypeId;
+  if (is_cast(bound, kTimestampTz, kDate) || is_cast(bound, kTimestamp, kDate))
+    bound = bound->arguments[0];
+  if (bound->kind != BoundKind::kCall || bound->name != "date_trunc" ||
+      bound->arguments.size() != 2 || bound->type.id == kInterval ||
+      bound->arguments[0]->kind != BoundKind::kConstant ||
+      *bound->arguments[0]->value != Value("month")) {
+    return nullptr;
+  }
+  const Bound value = bound->arguments[1];
+  return is_cast(value, kDate, kTimestampTz) || is_cast(value, kDate, kTimestamp)
+             ? value->arguments[0]
+             : value;
+}
 
 Datum Evaluation::copy_bytes(std::string_view first, std::string_view second) {
   const std::span<char> copy = allocate<char>(first.size() + second.size());

@@ -117,6 +117,8 @@ class ExpressionCompiler {
 inline bool is_constant(Bound bound) {
   return !bound->flags.is_variable && !bound->flags.has_subquery;
 }
+/// Returns the date or timestamp of `date_trunc('month', value)`, or of its cast to date; or null.
+Bound match_month(Bound bound);
 /// Removes the casts that change no Datum.
 Bound strip_identity_casts(Bound bound);
 

@@ -49,6 +49,8 @@ struct TableAccess {
   std::vector<std::size_t> merge_positions;
   /// Whether its order replaces a sort.
   bool is_ordered = false;
+  /// Empty, or one for each of its columns. Those are then followed by the weights, or by null.
+  std::vector<TotalRole> total_roles;
 };
 
 struct Filter {
@@ -105,6 +107,8 @@ struct Aggregation {
   std::vector<SortKey> keys;
   std::size_t group_key_count = 0;
   std::vector<Aggregate> aggregates;
+  /// The number of stored rows that a row stands for, if owners may have merged them.
+  std::optional<Expression> weight;
 };
 
 struct Sort {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "sql/lookup/access_path.h"
+#include "sql/lookup/owner_totals.h"
 #include "sql/lookup/plan.h"
 
 namespace fenceline::lookup {
@@ -535,6 +536,11 @@ class PlanCompiler final : public ExpressionCompiler {
       decline_unless(order.empty() || call->name != "string_agg" || !call->call->order_by.empty());
       aggregates_[call] = make_column(query.source, step.group_key_count + step.aggregates.size());
       step.aggregates.push_back(compile_aggregate(call));
+    }
+    if (auto* access =
+            scope_.steps->size() == 1 ? std::get_if<TableAccess>(scope_.steps->data()) : nullptr) {
+      plan_owner_totals(query, *definitions_[access->source], result_.scan_columns[access->source],
+                        *access, step);
     }
     add_step(std::move(step));
   }

@@ -81,7 +81,20 @@ Task<Status> Execution::read_scan(const TableAccess& access, std::size_t read_li
                   std::move(scan.constraints));
   const MatchLimit limit{access.is_limited ? read_limit : MatchLimit::kUnlimited,
                          access.is_backward};
-  co_return co_await read_lookup_rows(table, limit, access.merge_positions, usage, scan.matches);
+  if (std::vector<TotalRole> roles = access.total_roles; !roles.empty()) {
+    // In a zone that has skipped a day, the midnight of a date can lie in the next month.
+    if (context.settings->format_options.time_zone != absl::UTCTimeZone())
+      std::ranges::replace(roles, TotalRole::kMonth, TotalRole::kKey);
+    table.apply_totals(std::move(roles));
+  }
+  CO_RETURN_IF_ERROR(
+      co_await read_lookup_rows(table, limit, access.merge_positions, usage, scan.matches));
+  if (access.total_roles.empty()) co_return Status();
+  for (RowBatch& batch : scan.matches.batches) {
+    batch.columns.resize(table.get_columns().size() + 1);
+    std::swap(batch.columns[access.total_roles.size()], batch.columns.back());
+  }
+  co_return Status();
 }
 
 Task<Status> Execution::run_step(const TableAccess& step, PlanRun& run) {

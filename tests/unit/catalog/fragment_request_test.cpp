@@ -37,6 +37,7 @@ TEST_P(FragmentRequestTest, fragment_round_trips) {
     query.columns.push_back({static_cast<std::uint32_t>(generate_number())});
     types.push_back(
         static_cast<ChunkType>(random_() % (std::to_underlying(ChunkType::kWideDecimal) + 1)));
+    if (GetParam() % 2 == 0) query.total_roles.push_back(static_cast<TotalRole>(random_() % 4));
     query.key_ranges.push_back(generate_range());
     if (random_() % 8 == 0) query.key_positions.push_back(position);
     if (random_() % 8 == 0) query.filter_values.emplace_back(value);
@@ -50,7 +51,7 @@ TEST_P(FragmentRequestTest, fragment_round_trips) {
   const RowRequest decoded = decode_fragment(bytes).value();
   const auto get_fields = [](const RowQuery& source) {
     return std::tie(source.columns, source.key_positions, source.key_ranges, source.filter_position,
-                    source.filter_values, source.limit.count, source.limit.is_backward);
+                    source.filter_values, source.limit.count, source.limit.is_backward, source.total_roles);
   };
   EXPECT_TRUE(get_fields(decoded.query) == get_fields(query));
   EXPECT_EQ(decoded.types, types);
