@@ -29,7 +29,10 @@ const int kHookCount = __sanitizer_install_malloc_and_free_hooks(
 
 #include <new>
 
+#include "common/free_lists.h"
 #include "common/resident_limit.h"
+
+using fenceline::FreeLists;
 
 namespace {
 
@@ -47,8 +50,11 @@ void configure_purging(bool is_immediate) {
 
 // The shared libraries use these operators too, and the array and nothrow forms call them.
 void* operator new(std::size_t size) {
-  if (allocation_counter == nullptr) [[likely]]
-    return mi_new(size);
+  size = FreeLists::round_size(size);
+  if (allocation_counter == nullptr) [[likely]] {
+    void* const block = FreeLists::current ? FreeLists::current->pop_block(size) : nullptr;
+    return block != nullptr ? block : mi_new(size);
+  }
   void* const pointer = mi_new(size);
   // For a large block, `mi_good_size` is less than this, which `operator delete` subtracts.
   allocation_counter->add_allocation(mi_usable_size(pointer));
@@ -61,7 +67,12 @@ void operator delete(void* pointer) noexcept {
   mi_free(pointer);
 }
 
-void operator delete(void* pointer, std::size_t) noexcept { operator delete(pointer); }
+void operator delete(void* pointer, std::size_t size) noexcept {
+  if (allocation_counter != nullptr || FreeLists::current == nullptr ||
+      !FreeLists::current->push_block(pointer, size)) {
+    operator delete(pointer);
+  }
+}
 
 void* operator new(std::size_t size, std::align_val_t alignment) {
   return mi_new_aligned(size, static_cast<std::size_t>(alignment));

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "common/event.h"
+#include "common/free_lists.h"
 #include "common/io_mailbox.h"
 #include "common/metrics.h"
 
@@ -83,6 +84,7 @@ Task<> yield_time_slice() {
 
 void run_with_time_slices(asio::io_context& context) {
   static auto& metrics = *new LongHandlerMetrics();
+  FreeLists free_lists;
   const IoMailbox::Scope mailbox(context.get_executor());
   IoThreadState state;
   io_thread = &state;
