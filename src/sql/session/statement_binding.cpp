@@ -194,6 +194,10 @@ Task<Result<StatementPointer>> prepare_new_statement(SessionState& session, std:
           const auto cursor_query,
           co_await prepare_nested_query(session, cursor->query, std::move(parameter_types)));
       statement->parameter_types = cursor_query->parameter_types;
+    } else if (std::holds_alternative<utility::Begin>(*command) ||
+               std::holds_alternative<utility::EndTransaction>(*command)) {
+      session.statement_cache.insert(statement, std::move(parameter_types),
+                                     get_memory_size(*statement));
     }
   }
   co_return statement;
@@ -241,6 +245,10 @@ Task<Status> check_statement_syntax(SessionState& session, std::string_view sql)
 Task<Result<StatementPointer>> prepare_statement(SessionState& session, std::string_view sql,
                                                  std::vector<DataType> parameter_types) {
   if (StatementPointer cached = session.statement_cache.find(sql, parameter_types)) {
+    if (find_query(cached->body.get()) == nullptr) {
+      CO_RETURN_IF_ERROR(check_statement_allowed(session, cached->body.get()));
+      co_return cached;
+    }
     CO_RETURN_IF_ERROR(session.transaction.check_not_failed());
     PlannedQuery& query = *find_query(cached->body.get());
     CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(&query));
