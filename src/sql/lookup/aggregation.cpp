@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "sql/dialect/numeric.h"
-#include "sql/dialect/sql_exception.h"
 #include "sql/lookup/execution.h"
 
 namespace fenceline::lookup {
@@ -45,9 +43,7 @@ class Accumulator {
     if (count_ > 0 && aggregate.function == kConcatenation) return evaluation.copy_bytes(text_);
     if (count_ == 0 || aggregate.function != kAverage) return value_;
     evaluation.work_count += 256;
-    const Numeric average =
-        get_or_throw(divide_numerics(Numeric(value_.number, value_.scale), Numeric(count_)));
-    return to_datum(average.to_text(), {TypeId::kNumeric});
+    return divide_numbers(value_, Datum(count_));
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "schema/number_text.h"
+#include "sql/dialect/numeric.h"
 #include "sql/dialect/sql_exception.h"
 
 namespace fenceline::lookup {
@@ -70,6 +71,14 @@ Datum multiply_numbers(const Datum& left, const Datum& right) {
   decline_unless(product.scale <= kMaxNumericPrecision &&
                  !__builtin_mul_overflow(left.number, right.number, &product.number));
   return product;
+}
+
+Datum divide_numbers(const Datum& left, const Datum& right) {
+  const Numeric quotient = get_or_throw(
+      divide_numerics(Numeric(left.number, left.scale), Numeric(right.number, right.scale)));
+  const std::optional<Int128> number = quotient.get_narrow_unscaled();
+  decline_unless(number && quotient.get_scale() <= kMaxNumericPrecision);
+  return Datum(*number, quotient.get_scale());
 }
 
 Datum check_range(const Datum& value, const DataType& type) {

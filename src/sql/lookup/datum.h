@@ -74,6 +74,8 @@ bool is_comparable(const DataType& type);
 Datum rescale_number(const Datum& value, int scale,
                      RoundingMode mode = RoundingMode::kHalfAwayFromZero);
 Datum multiply_numbers(const Datum& left, const Datum& right);
+/// The division of numerics. Throws `SqlException` for a divisor of 0.
+Datum divide_numbers(const Datum& left, const Datum& right);
 inline Datum add_numbers(const Datum& left, const Datum& right) {
   const int scale = std::max(left.scale, right.scale);
   const auto get_unscaled = [scale](const Datum& value) {

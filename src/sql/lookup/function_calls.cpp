@@ -119,7 +119,8 @@ Function compile_kernel_call(const FunctionSignature& signature, Arguments argum
   };
 }
 
-/// Returns an empty function unless `call` is +, -, * or rounding of exact numbers.
+/// Returns an empty function unless `call` is +, -, * or rounding of exact numbers, or / of
+/// numerics.
 Function compile_arithmetic(Bound call, Arguments& arguments) {
   const auto is_exact = [](Bound bound) {
     return is_exact_number_type(bound->type.id) && !bound->type.is_array;
@@ -139,6 +140,13 @@ Function compile_arithmetic(Bound call, Arguments& arguments) {
     return compile([](const Datum& left, const Datum& right) {
       return add_numbers(left, multiply_numbers(right, Datum(-1)));
     });
+  }
+  if (call->name == "/" && call->type == DataType{kNumeric}) {
+    return make_strict(std::move(arguments),
+                       [](const Datum& left, const Datum& right, Evaluation& evaluation) {
+                         evaluation.work_count += kKernelWorkCount;
+                         return divide_numbers(left, right);
+                       });
   }
   if (call->name != "round") return {};
   return compile([](const Datum& value, const Datum& scale) {
