@@ -32,3 +32,28 @@ A request was two nested protocol buffers, whose fields the owner copied again. 
 place. The guess was that this matters, because libprotobuf had 2.1% of the samples. The instructions of a lookup with
 cached slices, which encodes only the fragment, did not change: 88,600 and 88,700. With an evaluation they were 344,500
 and 345,500.
+
+## Further changes, each by itself
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Division of numerics without their text | Instructions beyond the plain lookup, 20 rows | 139,800 | 73,500 |
+| `BEGIN` and `COMMIT` in the statement cache | Instructions of the pair; includes the next change | 51,900 | 36,900 |
+| Free lists of the I/O thread | Instructions of a lookup with cached slices | 90,200 | 85,500 |
+
+`mi_new` had 6.3% of the samples with 23 instructions a call, so it waited for memory. With `FreeLists` it has 1.7%, but
+most of those misses only moved to the blocks' users. Two pools of six replicas that ran at the same time, at 450
+queries/s for each replica and a load average of 47 to 59, took 547, 517, 515 and 512 µs without the lists, and 534, 508,
+515 and 496 µs with them: 2% less.
+
+## The distance to the floor
+
+The floor is 106 µs, from an earlier run; it was not measured beside these. At 1,500 queries/s for each
+replica, system calls have 37% of the samples: `send` 17, `epoll_wait` with its context switch 11, opening pieces 3,
+`recv` 2.5, and the CPU clock 1.4. glibc's allocator, which holds Asio's frames, has about 4%.
+
+| Considered | Why it is not built |
+|---|---|
+| Asio's `reset_edge_on_partial_read`, which omits the `recv` that finds nothing | Asio does not ask for `EPOLLRDHUP`, so a FIN that arrives together with data would never be read |
+| A peer channel for each I/O thread, which saves 0.3 context switches | A peer's health is that of one connection. Each would need its own probes, and a restart would multiply the handshakes |
+| `find_rows` before `read_rows`, to avoid coroutine frames | A read that has to wait for the disk would open its piece twice |
