@@ -49,6 +49,8 @@ def test_totals_match_general_engine(start_cluster):
 
     for case in itertools.product(KEYS, AGGREGATES, CONDITIONS):
         check_totals(*case)
+    case_count = len(KEYS) * len(AGGREGATES) * len(CONDITIONS)
+    assert get_metric(cluster, "replica-1", "fenceline_lookups_total") == case_count
     # This zone has skipped 1994-12-31.
     for session in (lookups, general):
         session.execute("SET TimeZone = 'Pacific/Kiritimati'")
