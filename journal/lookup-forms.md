@@ -57,3 +57,9 @@ replica, system calls have 37% of the samples: `send` 17, `epoll_wait` with its 
 | Asio's `reset_edge_on_partial_read`, which omits the `recv` that finds nothing | Asio does not ask for `EPOLLRDHUP`, so a FIN that arrives together with data would never be read |
 | A peer channel for each I/O thread, which saves 0.3 context switches | A peer's health is that of one connection. Each would need its own probes, and a restart would multiply the handshakes |
 | `find_rows` before `read_rows`, to avoid coroutine frames | A read that has to wait for the disk would open its piece twice |
+
+## A call without a task of its own: no gain
+
+`experiments/direct_owner_call.patch` lets a statement await its owner's reply itself, with one timer, and starts a
+background task only for a late reply. Two pools as above, at a load average of 104 to 110, took 421, 473, 483, 475 and
+467 µs without it, and 456, 483, 461, 478 and 461 µs with it. It is not applied, because it complicates hedging.

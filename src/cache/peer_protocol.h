@@ -20,7 +20,7 @@ enum class PeerRequestKind : char {
   kChunks = 'C',        ///< proto::ChunkRequest; see cache/chunk_reads.h
   kDerivedPiece = 'D',  ///< proto::ExtentRequest with the fields of a PieceId; see fill_fetcher.h
   kExtent = 'E',        ///< proto::ExtentRequest; returns the bytes of the extent
-  kFragment = 'F',      ///< proto::FragmentRequest; see catalog/fragment.h
+  kFragment = 'F',      ///< See catalog/fragment_request.h
   kRowGroup = 'G',      ///< proto::ChunkSource; see cache/row_group_reads.h
   kIndexProbe = 'I',    ///< proto::IndexProbeRequest; see catalog/index_probe.h
   kPackedPiece = 'K',   ///< See residency/fill_fetcher.h

@@ -51,7 +51,8 @@ TEST_P(FragmentRequestTest, fragment_round_trips) {
   const RowRequest decoded = decode_fragment(bytes).value();
   const auto get_fields = [](const RowQuery& source) {
     return std::tie(source.columns, source.key_positions, source.key_ranges, source.filter_position,
-                    source.filter_values, source.limit.count, source.limit.is_backward, source.total_roles);
+                    source.filter_values, source.limit.count, source.limit.is_backward,
+                    source.total_roles);
   };
   EXPECT_TRUE(get_fields(decoded.query) == get_fields(query));
   EXPECT_EQ(decoded.types, types);
