@@ -16,12 +16,18 @@ target_include_directories(fenceline_options INTERFACE src tools)
 target_include_directories(fenceline_options SYSTEM INTERFACE "${FENCELINE_TOOLCHAIN}/include"
                                                               "${PROJECT_BINARY_DIR}/generated")
 target_compile_options(fenceline_options INTERFACE -O2 -g1 -march=x86-64-v2 -fno-omit-frame-pointer
-                       -Wall -Wextra -Werror -Wno-missing-field-initializers)
+                       -fno-plt -Wall -Wextra -Werror -Wno-missing-field-initializers)
 # GCC reports false positives for these in coroutine frames and inlined library code.
 target_compile_options(fenceline_options INTERFACE -Wno-maybe-uninitialized -Wno-array-bounds
                        -Wno-mismatched-new-delete -Wno-stringop-overflow -Wno-tsan)
 target_compile_definitions(fenceline_options INTERFACE FENCELINE_VERSION="${PROJECT_VERSION}"
-                           BOOST_ASIO_SEPARATE_COMPILATION BOOST_ASIO_RECYCLING_ALLOCATOR_CACHE_SIZE=8)
+                           BOOST_ASIO_SEPARATE_COMPILATION)
+# Coroutine frames and handlers use `operator new`. Asio's own cache ends with each `run_one`, and
+# would hide a use after free from the sanitizers.
+target_compile_definitions(fenceline_options INTERFACE
+                           BOOST_ASIO_DISABLE_AWAITABLE_FRAME_RECYCLING
+                           BOOST_ASIO_DISABLE_SMALL_BLOCK_RECYCLING
+                           BOOST_ASIO_DISABLE_STD_ALIGNED_ALLOC BOOST_ASIO_DISABLE_BOOST_ALIGN)
 target_link_libraries(fenceline_options INTERFACE Threads::Threads)
 
 add_library(fenceline_allocator INTERFACE)

@@ -12,10 +12,7 @@ target_compile_options(fenceline_options INTERFACE -O1 -w -fclang-abi-compat=17
                        "SHELL:-include ${PROJECT_SOURCE_DIR}/tests/sanitizers/uninstrumented_absl.h")
 target_link_options(fenceline_options INTERFACE -fsanitize=${FENCELINE_SANITIZE})
 
-# Recycled coroutine frames and handlers would hide a use after free.
-target_compile_definitions(fenceline_options INTERFACE _GLIBCXX_ASSERTIONS
-                           BOOST_ASIO_DISABLE_AWAITABLE_FRAME_RECYCLING
-                           BOOST_ASIO_DISABLE_SMALL_BLOCK_RECYCLING)
+target_compile_definitions(fenceline_options INTERFACE _GLIBCXX_ASSERTIONS)
 
 file(CONFIGURE OUTPUT empty.cpp CONTENT "")
 add_library(fenceline_precompiled_header OBJECT "${PROJECT_BINARY_DIR}/empty.cpp")
