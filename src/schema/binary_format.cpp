@@ -93,9 +93,9 @@ void append_scalar(std::string& output, const DataType& type, const ColumnVector
       append_big_endian(output, interval.days);
       return append_big_endian(output, interval.months);
     }
+    case kPgLsn:
+      return append_big_endian(output, decode_pg_lsn(column.get_bytes(row)));
     default:
-      if (type.id == kPgLsnTypeId)
-        return append_big_endian(output, decode_pg_lsn(column.get_bytes(row)));
       if (is_oid_alias(type))
         return append_big_endian(output, get_alias_oid(column.get_bytes(row)));
       output.append(column.get_bytes(row));
@@ -246,8 +246,9 @@ Result<Value> parse_binary(const DataType& type, std::string_view bytes) {
     return make_binary_error(type, bytes);
   }
   const char* data = bytes.data();
-  if (type.id == kPgLsnTypeId) return encode_pg_lsn(load_big_endian<std::uint64_t>(data));
   switch (type.id) {
+    case kPgLsn:
+      return encode_pg_lsn(load_big_endian<std::uint64_t>(data));
     case kBoolean:
       return std::int64_t{data[0] != 0};
     case kSmallint:

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "common/assertion.h"
-#include "schema/pg_lsn.h"
 
 namespace fenceline {
 namespace {
@@ -37,7 +36,7 @@ constexpr auto kTypeDescriptions = std::to_array<TypeDescription>({
     {kInterval, 1187, "interval", "interval", 16},
     {kNumeric, 1231, "numeric", "numeric", -1},
     {kUuid, 2951, "uuid", "uuid", 16},
-    {kPgLsnTypeId, 3221, "pg_lsn", "pg_lsn", 8},
+    {kPgLsn, 3221, "pg_lsn", "pg_lsn", 8},
     {kInt2Vector, 0, "int2vector", "int2vector", -1},
     {kOidVector, 0, "oidvector", "oidvector", -1},
     {kRegproc, 0, "regproc", "regproc", 4},
@@ -124,12 +123,25 @@ bool is_catalog_type(const DataType& type) {
 }
 
 bool is_column_type(const DataType& type) {
-  constexpr std::array kOtherTypes = {kChar,   kName, kOid,      kJson,       kUnknown,
-                                      kBpchar, kTime, kInterval, kPgLsnTypeId};
+  constexpr std::array kOtherTypes = {kChar,   kName, kOid,      kJson, kUnknown,
+                                      kBpchar, kTime, kInterval, kPgLsn};
   if (type.is_array || is_catalog_type(type) || std::ranges::contains(kOtherTypes, type.id))
     return false;
   return type.id != kNumeric || (type.precision >= 1 && type.precision <= kMaxNumericPrecision &&
                                  type.scale <= type.precision);
+}
+
+bool has_physical_equality(const DataType& type) {
+  return has_physical_order(type) ||
+         (!type.is_array && (type.id == kEnum || type.id == kInet || type.max_length != 0));
+}
+
+bool has_physical_order(const DataType& type) {
+  constexpr std::array kOrderedTypes = {kBoolean,   kBytea,       kDate, kTime,
+                                        kTimestamp, kTimestampTz, kUuid};
+  if (type.is_array || type == DataType{kNumeric}) return false;
+  return is_number_type(type.id) || is_text_type(type.id) ||
+         std::ranges::contains(kOrderedTypes, type.id);
 }
 
 std::string format_as(const DataType& type) {

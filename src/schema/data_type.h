@@ -26,15 +26,19 @@ enum class TypeId : std::uint16_t {
   kTimestampTz = 1184,  ///< Integer, microseconds since 1970-01-01 UTC
   kNumeric = 1700,      ///< See `DataType::precision`
   kUuid = 2950,         ///< Bytes, 16 in network order
+  kJson = 114,          ///< Bytes, the input text
+  kJsonb = 3802,        ///< Bytes, the output text
+  kInet = 869,          ///< Bytes, the output text
+  kEnum = 3500,         ///< Bytes, the label; see `DataType::enum_type`
+  kBpchar = 1042,       ///< Bytes, UTF-8, padded with spaces to `DataType::max_length`
+  kTime = 1083,         ///< Integer, microseconds since midnight
+  kInterval = 1186,     ///< Wide integer; see `Interval`
   // Types of parameters and results only.
-  kChar = 18,        ///< Bytes; PostgreSQL's one-byte "char"
-  kName = 19,        ///< Bytes
-  kOid = 26,         ///< Integer
-  kJson = 114,       ///< Bytes
-  kUnknown = 705,    ///< Bytes; the text of a literal whose type is not yet inferred
-  kBpchar = 1042,    ///< Bytes
-  kTime = 1083,      ///< Integer, microseconds since midnight
-  kInterval = 1186,  ///< Wide integer; see `Interval`
+  kChar = 18,      ///< Bytes; PostgreSQL's one-byte "char"
+  kName = 19,      ///< Bytes
+  kOid = 26,       ///< Integer
+  kUnknown = 705,  ///< Bytes; the text of a literal whose type is not yet inferred
+  kPgLsn = 3220,   ///< Bytes; see pg_lsn.h
   // Types of the system catalogs. They have no input and no array type.
   kInt2Vector = 22,      ///< Bytes, the numbers separated by spaces
   kOidVector = 30,       ///< As kInt2Vector
@@ -55,17 +59,21 @@ inline constexpr std::size_t kUuidSize = 16;
 /// In bytes. As in PostgreSQL, a longer identifier is truncated.
 inline constexpr std::size_t kMaxNameSize = 63;
 
+struct UserType;
+
 struct DataType {
   TypeId id = TypeId::kUnknown;
   /// numeric(p,s) holds the value times 10^s: an integer up to p = 18, a wide integer up to 38.
-  /// Precision 0 is PostgreSQL's unconstrained numeric, which no column can have. It is held as
-  /// bytes in PostgreSQL's output text, which carries the scale of each value.
+  /// Precision 0 is PostgreSQL's unconstrained numeric. It is held as bytes in PostgreSQL's output
+  /// text, which carries the scale of each value.
   std::uint8_t precision = 0;
   std::uint8_t scale = 0;
-  /// A one-dimensional array, which no column can have. Held as bytes in PostgreSQL's array text.
+  /// A one-dimensional array, held as bytes in PostgreSQL's array text.
   bool is_array = false;
-  /// The n of varchar(n), or 0 without a limit.
+  /// The n of varchar(n) or char(n), or 0 without a limit.
   std::uint32_t max_length = 0;
+  /// For kEnum. Null within DuckDB, where any text is a label.
+  const UserType* enum_type = nullptr;
 
   PhysicalType get_physical_type() const;
   friend bool operator==(const DataType&, const DataType&) = default;
@@ -107,6 +115,10 @@ inline bool is_number_type(TypeId id) { return is_exact_number_type(id) || is_fl
 /// Whether `id` is text or varchar.
 inline bool is_text_type(TypeId id) { return id == TypeId::kText || id == TypeId::kVarchar; }
 bool is_column_type(const DataType& type);
+/// Whether two values of `type` are equal only if `compare_values` says so, as a key requires.
+bool has_physical_equality(const DataType& type);
+/// Whether `compare_values` also gives the order of `type`, as a range of keys requires.
+bool has_physical_order(const DataType& type);
 /// Whether `type`, or its element type, exists only for the system catalogs.
 bool is_catalog_type(const DataType& type);
 

@@ -11,8 +11,6 @@
 /// digits, whose order is that of the numbers.
 namespace fenceline {
 
-inline constexpr TypeId kPgLsnTypeId{3220};
-
 std::string encode_pg_lsn(std::uint64_t position);
 std::uint64_t decode_pg_lsn(std::string_view value);
 

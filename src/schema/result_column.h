@@ -21,8 +21,8 @@ struct ResultColumn {
   /// Compares what the client is told. Two plans of one statement can represent a numeric
   /// differently.
   friend bool operator==(const ResultColumn& left, const ResultColumn& right) {
-    return left.name == right.name && left.type.id == right.type.id &&
-           left.type.is_array == right.type.is_array && left.type_modifier == right.type_modifier;
+    return left.name == right.name && get_type_oid(left.type) == get_type_oid(right.type) &&
+           left.type_modifier == right.type_modifier;
   }
 };
 

@@ -1,6 +1,11 @@
 #include "schema/table_definition.h"
 
+#include <absl/base/no_destructor.h>
+
 #include <algorithm>
+#include <mutex>
+#include <ranges>
+#include <unordered_map>
 
 #include "common/assertion.h"
 #include "schema/table_definition.pb.h"
@@ -30,6 +35,9 @@ Result<std::vector<ColumnId>> decode_column_ids(const ColumnIdList& list,
   return ids;
 }
 
+void encode_user_type(const UserType& type, proto::UserType& message);
+Result<const UserType*> decode_user_type(const proto::UserType& message);
+
 void encode_column(const ColumnDefinition& column, proto::ColumnDefinition& message) {
   message.set_id(column.id.value);
   message.set_name(column.name);
@@ -42,6 +50,10 @@ void encode_column(const ColumnDefinition& column, proto::ColumnDefinition& mess
   message.set_identity(std::to_underlying(column.identity));
   message.set_not_null_name(column.not_null_name);
   message.set_comment(column.comment);
+  if (column.type.enum_type) encode_user_type(*column.type.enum_type, *message.mutable_enum_type());
+  if (column.domain) encode_user_type(*column.domain, *message.mutable_domain());
+  message.set_generation_expression(column.generation_expression);
+  encode_column_ids(column.generation_columns, *message.mutable_generation_column_ids());
   if (!is_null(column.initial_value)) {
     encode_value(column.initial_value, *message.mutable_initial_value());
   }
@@ -49,6 +61,14 @@ void encode_column(const ColumnDefinition& column, proto::ColumnDefinition& mess
 
 Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message) {
   DataType type = find_type_by_oid(message.type_oid()).value_or(DataType());
+  if (message.has_enum_type()) {
+    type = {.id = TypeId::kEnum, .is_array = message.type_oid() != message.enum_type().oid()};
+    ASSIGN_OR_RETURN(type.enum_type, decode_user_type(message.enum_type()));
+  }
+  const UserType* domain = nullptr;
+  if (message.domain().has_base()) {
+    ASSIGN_OR_RETURN(domain, decode_user_type(message.domain()));
+  }
   type.precision = static_cast<std::uint8_t>(message.precision());
   type.scale = static_cast<std::uint8_t>(message.scale());
   type.max_length = message.max_length();
@@ -68,7 +88,38 @@ Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message) {
                           std::move(initial_value),
                           static_cast<IdentityKind>(message.identity()),
                           message.not_null_name(),
-                          message.comment()};
+                          message.comment(),
+                          domain,
+                          message.generation_expression()};
+}
+
+void encode_check(const CheckDefinition& check, proto::CheckDefinition& message) {
+  message.set_name(check.name);
+  message.set_expression(check.expression);
+  encode_column_ids(check.columns, *message.mutable_column_ids());
+  message.set_is_validated(check.is_validated);
+  message.set_comment(check.comment);
+}
+
+void encode_user_type(const UserType& type, proto::UserType& message) {
+  message.set_oid(type.oid);
+  message.set_schema(type.name.schema);
+  message.set_name(type.name.name);
+  for (const std::string& label : type.labels) message.add_labels(label);
+  if (type.base) encode_column(*type.base, *message.mutable_base());
+  for (const CheckDefinition& check : type.checks) encode_check(check, *message.add_checks());
+}
+
+Result<const UserType*> decode_user_type(const proto::UserType& message) {
+  UserType type{message.oid(),
+                {message.schema(), message.name()},
+                {message.labels().begin(), message.labels().end()}};
+  if (message.has_base()) {
+    ASSIGN_OR_RETURN(type.base, decode_column(message.base()));
+  }
+  for (const proto::CheckDefinition& check : message.checks())
+    type.checks.push_back({check.name(), check.expression()});
+  return intern_user_type(std::move(type));
 }
 
 void encode_sequence(const SequenceDefinition& sequence, proto::SequenceDefinition& message) {
@@ -141,6 +192,16 @@ std::vector<std::string> TableDefinition::get_column_names(const std::vector<Col
   return names;
 }
 
+const UserType* intern_user_type(UserType type) {
+  static absl::NoDestructor<std::mutex> mutex;
+  static absl::NoDestructor<std::unordered_map<std::string, UserType>> types;
+  proto::UserType message;
+  encode_user_type(type, message);
+  std::string key = message.SerializeAsString();
+  const std::scoped_lock lock(*mutex);
+  return &types->try_emplace(std::move(key), std::move(type)).first->second;
+}
+
 void encode_definition(const TableDefinition& definition, proto::TableDefinition& message) {
   for (const ColumnDefinition& column : definition.columns) {
     encode_column(column, *message.add_columns());
@@ -158,14 +219,9 @@ void encode_definition(const TableDefinition& definition, proto::TableDefinition
     index_message.set_index_comment(index.comments.index);
     index_message.set_constraint_comment(index.comments.constraint);
   }
-  for (const CheckDefinition& check : definition.checks) {
-    proto::CheckDefinition& check_message = *message.add_checks();
-    check_message.set_name(check.name);
-    check_message.set_expression(check.expression);
-    encode_column_ids(check.columns, *check_message.mutable_column_ids());
-    check_message.set_is_validated(check.is_validated);
-    check_message.set_comment(check.comment);
-  }
+  for (const CheckDefinition& check : definition.checks) encode_check(check, *message.add_checks());
+  if (definition.user_type) encode_user_type(*definition.user_type, *message.mutable_user_type());
+  message.set_has_default_partition(definition.has_default_partition);
   if (definition.sequence) encode_sequence(*definition.sequence, *message.mutable_sequence());
   for (const TableId id : definition.owned_sequences) message.add_owned_sequence_ids(id.value);
   message.set_has_partition_tables(definition.has_partition_tables);
@@ -188,6 +244,14 @@ Result<TableDefinition> decode_definition(const proto::TableDefinition& message)
   for (const proto::ColumnDefinition& column : message.columns()) {
     ASSIGN_OR_RETURN(definition.columns.emplace_back(), decode_column(column));
   }
+  for (auto&& [column, encoded] : std::views::zip(definition.columns, message.columns())) {
+    ASSIGN_OR_RETURN(column.generation_columns,
+                     decode_column_ids(encoded.generation_column_ids(), definition));
+  }
+  if (message.has_user_type()) {
+    ASSIGN_OR_RETURN(definition.user_type, decode_user_type(message.user_type()));
+  }
+  definition.has_default_partition = message.has_default_partition();
   definition.next_column_id = {message.next_column_id()};
   ASSIGN_OR_RETURN(definition.primary_key, decode_column_ids(message.primary_key(), definition));
   definition.primary_key_name = message.primary_key_name();

@@ -51,6 +51,13 @@ struct ColumnDefinition {
   /// The name of the NOT NULL constraint, if a statement has given it one.
   std::string not_null_name;
   std::string comment;
+  /// Null unless the column is declared with a domain. `type` is then the base type.
+  const UserType* domain = nullptr;
+  /// For a stored generated column, SQL text in which `$n` stands for `generation_columns[n - 1]`.
+  std::string generation_expression;
+  std::vector<ColumnId> generation_columns;
+
+  bool is_generated() const { return !generation_expression.empty(); }
 
   friend bool operator==(const ColumnDefinition&, const ColumnDefinition&) = default;
 };
@@ -157,6 +164,10 @@ struct TableDefinition {
   bool has_partition_tables = false;
   /// The further partitions that they can name as tables.
   std::set<std::string, std::less<>> listed_partition_tables;
+  /// Whether a partition holds the rows that fit no other, so that partitions are not ordered.
+  bool has_default_partition = false;
+  /// Set if this relation is an enum type or a domain, which has no columns.
+  const UserType* user_type = nullptr;
 
   std::optional<std::size_t> find_column_index(std::string_view name) const;
   /// The column must exist.
@@ -169,6 +180,23 @@ struct TableDefinition {
 
   friend bool operator==(const TableDefinition&, const TableDefinition&) = default;
 };
+
+/// One version of an enum type or a domain. Each table version stores those of its columns.
+struct UserType {
+  /// Even, and equal in all versions. The array type has the next OID.
+  std::uint32_t oid = 0;
+  QualifiedName name;
+  /// For an enum type, in their order. Each version has the labels of all earlier ones.
+  std::vector<std::string> labels;
+  /// Set for a domain: its base type, NOT NULL and default.
+  std::optional<ColumnDefinition> base;
+  /// For a domain, sorted by name. `$1` stands for VALUE.
+  std::vector<CheckDefinition> checks;
+};
+
+/// Returns the only copy of `type`, which lives as long as the process, so that `DataType` stays
+/// trivially copyable and equal types have equal addresses. Thread-safe.
+const UserType* intern_user_type(UserType type);
 
 void encode_definition(const TableDefinition& definition, proto::TableDefinition& message);
 /// Errors: kCorruptData if `message` is inconsistent.

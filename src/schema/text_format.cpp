@@ -79,8 +79,9 @@ Status parse_and_consume(const DataType& type, std::string_view text, const Form
       return parse_bytea(text).transform(consume);
     case kUuid:
       return parse_uuid(text).transform(consume);
+    case kPgLsn:
+      return parse_pg_lsn(text).transform(consume);
     default:
-      if (type.id == kPgLsnTypeId) return parse_pg_lsn(text).transform(consume);
       if (is_catalog_type(type))
         return make_error(ErrorCode::kFeatureNotSupported, "input of type {} is not supported",
                           type);
@@ -164,8 +165,7 @@ void append_text(std::string& output, const DataType& type, const ColumnVector& 
     default:
       break;
   }
-  if (type.id == kPgLsnTypeId && !type.is_array)
-    return append_pg_lsn_text(output, column.get_bytes(row));
+  if (type.id == kPgLsn && !type.is_array) return append_pg_lsn_text(output, column.get_bytes(row));
   output.append(is_oid_alias(type) ? get_alias_text(column.get_bytes(row)) : column.get_bytes(row));
 }
 

@@ -35,7 +35,7 @@ Numeric subtract_positions(PgLsn left, PgLsn right) {
 }  // namespace
 
 template <>
-struct SqlTraits<PgLsn> : StringTraits<kPgLsnTypeId> {
+struct SqlTraits<PgLsn> : StringTraits<TypeId::kPgLsn> {
   static PgLsn load(const InputColumn& input, std::size_t index) {
     return {decode_pg_lsn(StringTraits::load(input, index))};
   }

@@ -16,8 +16,7 @@ using enum TypeId;
 
 /// Whether DuckDB reads PostgreSQL's output `text` as the same value.
 bool is_portable_text(const DataType& type, std::string_view text) {
-  if (type.is_array || type.id == kInterval || type.id == kBytea || type.id == kPgLsnTypeId)
-    return false;
+  if (type.is_array || type.id == kInterval || type.id == kBytea || type.id == kPgLsn) return false;
   const bool has_year = type.id == kDate || type.id == kTimestamp;
   return has_year ? text[4] == '-' && !text.ends_with("BC") : type.id != kTimestampTz;
 }

@@ -48,7 +48,7 @@ constexpr auto kTypeProperties = std::to_array<TypeProperties>({
     {kInterval, 'T', "interval_", {1160, 1161, 2478, 2479}},
     {kNumeric, 'N', "numeric_", {1701, 1702, 2460, 2461}},
     {kUuid, 'U', "uuid_", {2952, 2953, 2961, 2962}},
-    {kPgLsnTypeId, 'U', "pg_lsn_", {3229, 3230, 3238, 3239}},
+    {kPgLsn, 'U', "pg_lsn_", {3229, 3230, 3238, 3239}},
     {kInt2Vector, 'A', "int2vector", {40, 41, 2410, 2411}},
     {kOidVector, 'A', "oidvector", {54, 55, 2420, 2421}},
     {kRegproc, 'N', "regproc", {44, 45, 2444, 2445}},
