@@ -121,6 +121,9 @@ enum class ErrorCode : std::uint8_t {
   kAmbiguousParameter,
   kGeneratedAlways,
   kSequenceLimitExceeded,
+  kUntranslatableCharacter,
+  kForeignKeyViolation,
+  kInvalidForeignKey,
 };
 
 }  // namespace fenceline

@@ -93,6 +93,12 @@ std::string_view get_sqlstate(ErrorCode code) {
       return "21000";
     case kGeneratedAlways:
       return "428C9";
+    case kUntranslatableCharacter:
+      return "22P05";
+    case kForeignKeyViolation:
+      return "23503";
+    case kInvalidForeignKey:
+      return "42830";
     case kSequenceLimitExceeded:
       return "2200H";
     case kNotNullViolation:
