@@ -12,13 +12,13 @@ std::vector<QualifiedName> list_relation_names(const TableEntry& entry) {
 }
 
 std::vector<const TableEntry*> CatalogSnapshot::list_tables() const {
-  std::vector<const TableEntry*> tables;
-  for (const auto& shard : by_id_.shards) {
-    if (!shard) continue;
-    for (const auto& [id, entry] : *shard) tables.push_back(entry.get());
-  }
+  std::vector<const TableEntry*> tables = by_id_.list_entries();
   std::ranges::sort(tables, {}, &TableEntry::id);
   return tables;
+}
+
+std::vector<const TableEntry*> CatalogSnapshot::list_dependent_tables() const {
+  return dependents_.list_entries();
 }
 
 std::vector<TableId> CatalogSnapshot::list_changed_tables(const CatalogSnapshot& earlier) const {
@@ -48,6 +48,8 @@ CatalogSnapshot CatalogSnapshot::apply_changes(Lsn lsn,
     const TableEntry* old_entry = find_table(change.id);
     if (old_entry == nullptr) continue;
     next.by_id_.edit_shard(change.id, by_id_).erase(change.id);
+    if (!old_entry->referenced_tables.empty())
+      next.dependents_.edit_shard(change.id, dependents_).erase(change.id);
     for (const QualifiedName& name : list_relation_names(*old_entry)) {
       next.by_name_.edit_shard(name, by_name_).erase(name);
     }
@@ -56,6 +58,8 @@ CatalogSnapshot CatalogSnapshot::apply_changes(Lsn lsn,
     if (!change.new_entry) continue;
     const auto entry = std::make_shared<const TableEntry>(*change.new_entry);
     next.by_id_.edit_shard(change.id, by_id_)[change.id] = entry;
+    if (!entry->referenced_tables.empty())
+      next.dependents_.edit_shard(change.id, dependents_)[change.id] = entry;
     for (const QualifiedName& name : list_relation_names(*entry)) {
       next.by_name_.edit_shard(name, by_name_)[name] = entry;
     }

@@ -22,6 +22,8 @@ class CatalogSnapshot {
 
   /// Sorted by ID.
   std::vector<const TableEntry*> list_tables() const;
+  /// Returns the entries that have `referenced_tables`, in any order.
+  std::vector<const TableEntry*> list_dependent_tables() const;
   /// Returns the tables that were created, changed or dropped since `earlier`. Skips the shards
   /// that both snapshots share.
   std::vector<TableId> list_changed_tables(const CatalogSnapshot& earlier) const;
@@ -46,6 +48,15 @@ class CatalogSnapshot {
       return entry == shard->end() ? nullptr : entry->second.get();
     }
 
+    std::vector<const TableEntry*> list_entries() const {
+      std::vector<const TableEntry*> entries;
+      for (const auto& shard : shards) {
+        if (!shard) continue;
+        for (const auto& [key, entry] : *shard) entries.push_back(entry.get());
+      }
+      return entries;
+    }
+
     /// Copies the shard of `key` if it is still the one in `original`.
     Shard& edit_shard(const Key& key, const ShardedMap& original) {
       const std::size_t index = get_shard_index(key);
@@ -62,6 +73,7 @@ class CatalogSnapshot {
   Lsn lsn_;
   ShardedMap<QualifiedName> by_name_;
   ShardedMap<TableId> by_id_;
+  ShardedMap<TableId> dependents_;
 };
 
 /// The name of the table, and those of its indexes.

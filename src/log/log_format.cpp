@@ -74,6 +74,8 @@ void encode_change(const TableChange& change, proto::TableChange& message) {
   entry.set_schema(change.new_entry->name.schema);
   entry.set_name(change.new_entry->name.name);
   for (const std::string& name : change.new_entry->index_names) entry.add_index_names(name);
+  for (const TableId id : change.new_entry->referenced_tables)
+    entry.add_referenced_table_ids(id.value);
   entry.set_definition_version(change.new_entry->definition_version.value);
   encode_reference(change.new_entry->version, *entry.mutable_version());
 }
@@ -91,6 +93,8 @@ Result<TableChange> decode_change(const proto::TableChange& message) {
                                   {entry.index_names().begin(), entry.index_names().end()},
                                   DefinitionVersion{entry.definition_version()},
                                   version};
+    for (const std::uint64_t id : entry.referenced_table_ids())
+      change.new_entry->referenced_tables.push_back({id});
   }
   return change;
 }

@@ -18,6 +18,8 @@ struct TableEntry {
   DefinitionVersion definition_version;
   /// The table version object. Changes with the rows too.
   ObjectReference version;
+  /// The relations that its definition depends on, such as the tables of a view.
+  std::vector<TableId> referenced_tables;
 
   friend bool operator==(const TableEntry&, const TableEntry&) = default;
 };

@@ -59,7 +59,9 @@ void encode_column(const ColumnDefinition& column, proto::ColumnDefinition& mess
   }
 }
 
-Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message) {
+/// A column of a view can have any type of a result.
+Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message,
+                                       bool is_in_view = false) {
   DataType type = find_type_by_oid(message.type_oid()).value_or(DataType());
   if (message.has_enum_type()) {
     type = {.id = TypeId::kEnum, .is_array = message.type_oid() != message.enum_type().oid()};
@@ -73,7 +75,8 @@ Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message) {
   type.scale = static_cast<std::uint8_t>(message.scale());
   type.max_length = message.max_length();
   Value initial_value = decode_value(message.initial_value());
-  if (!is_column_type(type) || message.identity() > std::to_underlying(IdentityKind::kByDefault) ||
+  if (!(is_in_view || is_column_type(type)) ||
+      message.identity() > std::to_underlying(IdentityKind::kByDefault) ||
       (!is_null(initial_value) &&
        initial_value.index() != std::to_underlying(type.get_physical_type()))) {
     return make_error(ErrorCode::kCorruptData,
@@ -160,6 +163,39 @@ Result<SequenceDefinition> decode_sequence(const proto::SequenceDefinition& mess
                             message.is_identity()};
 }
 
+void encode_view(const ViewDefinition& view, proto::ViewDefinition& message) {
+  message.set_query(view.query);
+  for (const ViewSource& source : view.sources) {
+    proto::ViewSource& encoded = *message.add_sources();
+    encoded.set_table_id(source.table.value);
+    encoded.set_alias(source.alias);
+    for (const ColumnDefinition& column : source.columns)
+      encode_column(column, *encoded.add_columns());
+    encode_column_ids(source.read_columns, *encoded.mutable_read_column_ids());
+    encode_column_ids(source.primary_key, *encoded.mutable_primary_key());
+  }
+  for (const std::string& name : view.output_names) message.add_output_names(name);
+  message.set_is_security_invoker(view.is_security_invoker);
+  for (const TableId type : view.types) message.add_type_ids(type.value);
+}
+
+Result<ViewDefinition> decode_view(const proto::ViewDefinition& message) {
+  ViewDefinition view{message.query(),
+                      {},
+                      {message.output_names().begin(), message.output_names().end()},
+                      message.is_security_invoker()};
+  for (const proto::ViewSource& encoded : message.sources()) {
+    ViewSource& source = view.sources.emplace_back(TableId{encoded.table_id()}, encoded.alias());
+    for (const proto::ColumnDefinition& column : encoded.columns()) {
+      ASSIGN_OR_RETURN(source.columns.emplace_back(), decode_column(column, true));
+    }
+    for (const std::uint32_t id : encoded.read_column_ids()) source.read_columns.push_back({id});
+    for (const std::uint32_t id : encoded.primary_key()) source.primary_key.push_back({id});
+  }
+  for (const std::uint64_t id : message.type_ids()) view.types.push_back({id});
+  return view;
+}
+
 }  // namespace
 
 std::optional<std::size_t> TableDefinition::find_column_index(std::string_view name) const {
@@ -215,11 +251,13 @@ void encode_definition(const TableDefinition& definition, proto::TableDefinition
     proto::IndexDefinition& index_message = *message.add_indexes();
     index_message.set_name(index.name);
     encode_column_ids(index.columns, *index_message.mutable_column_ids());
+    encode_column_ids(index.included_columns, *index_message.mutable_included_column_ids());
     index_message.set_kind(std::to_underlying(index.kind));
     index_message.set_index_comment(index.comments.index);
     index_message.set_constraint_comment(index.comments.constraint);
   }
   for (const CheckDefinition& check : definition.checks) encode_check(check, *message.add_checks());
+  if (definition.view) encode_view(*definition.view, *message.mutable_view());
   if (definition.user_type) encode_user_type(*definition.user_type, *message.mutable_user_type());
   message.set_has_default_partition(definition.has_default_partition);
   if (definition.sequence) encode_sequence(*definition.sequence, *message.mutable_sequence());
@@ -242,11 +280,14 @@ Result<TableDefinition> decode_definition(const proto::TableDefinition& message)
   TableDefinition definition;
   definition.columns.reserve(static_cast<std::size_t>(message.columns_size()));
   for (const proto::ColumnDefinition& column : message.columns()) {
-    ASSIGN_OR_RETURN(definition.columns.emplace_back(), decode_column(column));
+    ASSIGN_OR_RETURN(definition.columns.emplace_back(), decode_column(column, message.has_view()));
   }
   for (auto&& [column, encoded] : std::views::zip(definition.columns, message.columns())) {
     ASSIGN_OR_RETURN(column.generation_columns,
                      decode_column_ids(encoded.generation_column_ids(), definition));
+  }
+  if (message.has_view()) {
+    ASSIGN_OR_RETURN(definition.view, decode_view(message.view()));
   }
   if (message.has_user_type()) {
     ASSIGN_OR_RETURN(definition.user_type, decode_user_type(message.user_type()));
@@ -275,6 +316,8 @@ Result<TableDefinition> decode_definition(const proto::TableDefinition& message)
                                   std::move(columns),
                                   static_cast<IndexKind>(index.kind()),
                                   {index.index_comment(), index.constraint_comment()}});
+    ASSIGN_OR_RETURN(definition.indexes.back().included_columns,
+                     decode_column_ids(index.included_column_ids(), definition));
   }
   for (const proto::CheckDefinition& check : message.checks()) {
     ASSIGN_OR_RETURN(auto columns, decode_column_ids(check.column_ids(), definition));

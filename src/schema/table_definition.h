@@ -81,6 +81,8 @@ struct IndexDefinition {
   std::vector<ColumnId> columns;
   IndexKind kind = IndexKind::kPlain;
   KeyComments comments;
+  /// INCLUDE. It changes no result, and a lookup reads these columns from the rows.
+  std::vector<ColumnId> included_columns;
 
   friend bool operator==(const IndexDefinition&, const IndexDefinition&) = default;
 };
@@ -116,6 +118,34 @@ struct SequenceDefinition {
   bool is_identity = false;
 
   friend bool operator==(const SequenceDefinition&, const SequenceDefinition&) = default;
+};
+
+/// One FROM item of a view that names a table or another view.
+struct ViewSource {
+  TableId table;
+  /// The name by which the query refers to it.
+  std::string alias;
+  /// The ID and type of each column at the view's creation, with its name in the query.
+  std::vector<ColumnDefinition> columns;
+  std::vector<ColumnId> read_columns;
+  /// Not empty if a GROUP BY depends on this primary key.
+  std::vector<ColumnId> primary_key;
+
+  friend bool operator==(const ViewSource&, const ViewSource&) = default;
+};
+
+struct ViewDefinition {
+  /// SQL text without `*`, in which `$n` stands for `sources[n - 1]`.
+  std::string query;
+  std::vector<ViewSource> sources;
+  /// The names that `query` gives its columns.
+  std::vector<std::string> output_names;
+  /// Whether the reader needs the privileges on `sources`, instead of the view's owner.
+  bool is_security_invoker = false;
+  /// The enum types and domains that `query` names.
+  std::vector<TableId> types;
+
+  friend bool operator==(const ViewDefinition&, const ViewDefinition&) = default;
 };
 
 enum class PartitionMethod : std::uint8_t { kNone = 0, kRange = 1, kList = 2 };
@@ -168,7 +198,10 @@ struct TableDefinition {
   bool has_default_partition = false;
   /// Set if this relation is an enum type or a domain, which has no columns.
   const UserType* user_type = nullptr;
+  /// Set if this relation is a view, which stores no rows.
+  std::optional<ViewDefinition> view;
 
+  bool is_table() const { return !sequence && !view && user_type == nullptr; }
   std::optional<std::size_t> find_column_index(std::string_view name) const;
   /// The column must exist.
   std::size_t get_column_index(ColumnId id) const;

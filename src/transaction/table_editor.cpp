@@ -353,14 +353,6 @@ bool TableEditor::needs_indexes_beyond(const TableDefinition& source) const {
   });
 }
 
-void TableEditor::set_privileges(UserId grantee, std::uint8_t privileges, bool is_granted) {
-  std::vector<Grant>& grants = definition_.grants;
-  if (!std::ranges::contains(grants, grantee, &Grant::grantee)) grants.push_back({grantee});
-  std::uint8_t& held = std::ranges::find(grants, grantee, &Grant::grantee)->privileges;
-  held = is_granted ? held | privileges : held & ~privileges;
-  std::erase_if(grants, [](const Grant& grant) { return grant.privileges == 0; });
-}
-
 TableVersion TableEditor::make_version() const {
   return {std::make_shared<TableDefinition>(definition_), partitions_};
 }

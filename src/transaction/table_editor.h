@@ -100,7 +100,6 @@ class TableEditor {
   Task<Result<std::string>> reserve_name(std::string name, std::string columns, std::string label);
 
   void set_owner(UserId owner) { definition_.owner = owner; }
-  void set_privileges(UserId grantee, std::uint8_t privileges, bool is_granted);
 
   /// Returns the table with the changes so far.
   TableVersion make_version() const;

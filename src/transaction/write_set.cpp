@@ -15,6 +15,15 @@ std::vector<std::string> list_index_names(const TableDefinition& definition) {
   return names;
 }
 
+std::vector<TableId> list_referenced_tables(const TableDefinition& definition) {
+  std::set<TableId> tables;
+  if (definition.view) {
+    for (const ViewSource& source : definition.view->sources) tables.insert(source.table);
+    tables.insert(definition.view->types.begin(), definition.view->types.end());
+  }
+  return {tables.begin(), tables.end()};
+}
+
 }  // namespace
 
 bool OpenTable::is_changed() const {
@@ -112,6 +121,7 @@ void WriteSet::set_state(TableId table, std::optional<TableState> state) {
   current = std::move(state);
   if (!current) return;
   current->entry.index_names = list_index_names(*current->version->definition);
+  current->entry.referenced_tables = list_referenced_tables(*current->version->definition);
   for (const QualifiedName& name : list_relation_names(current->entry)) names_[name] = table;
 }
 

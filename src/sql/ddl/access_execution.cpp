@@ -213,9 +213,9 @@ Task<Status> change_table_privileges(Environment& environment, const ChangePrivi
       co_return make_error(ErrorCode::kInvalidGrantOperation,
                            "invalid privilege type for relation {}", table.entry.name.name);
     for (const UserId grantee : grantees) {
-      editor.set_privileges(grantee,
-                            statement.privileges == 0 ? all_privileges : statement.privileges,
-                            statement.is_grant);
+      update_grants(editor.edit_definition().grants, grantee,
+                    statement.privileges == 0 ? all_privileges : statement.privileges,
+                    statement.is_grant);
     }
     editor.finish();
   }

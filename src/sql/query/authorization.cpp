@@ -14,14 +14,17 @@ Task<Status> update_authorization(StatementContext& context, const SessionIdenti
                                        context.transaction, context.interruption.get()));
   const SessionAuthorization* previous = context.authorization.get();
   if (previous && previous->system == system) co_return Status();
-  const std::optional<UserId> expected_id = previous ? previous->user_id : identity.login_id;
+  const std::optional<UserId> expected_id =
+      previous ? previous->session_user_id : identity.login_id;
   const UserDefinition* user = system->find_user(identity.user);
   if (!user || (expected_id && expected_id != user->id)) {
     co_return make_error(ErrorCode::kInvalidAuthorization, "role \"{}\" does not exist",
                          identity.user);
   }
-  context.authorization = std::make_shared<const SessionAuthorization>(
-      identity, user->id, user->is_superuser, std::move(system));
+  const SessionAuthorization session{
+      .identity = identity, .system = std::move(system), .session_user_id = user->id};
+  context.authorization =
+      std::make_shared<const SessionAuthorization>(assume_role(session, user->id));
   co_return Status();
 }
 

@@ -8,7 +8,7 @@ namespace fenceline {
 namespace {
 
 const std::string& expand_schema(const StatementContext& context, const std::string& schema) {
-  return schema == "$user" ? context.authorization->identity.user : schema;
+  return schema == "$user" ? context.authorization->role_name : schema;
 }
 
 const TableEntry* find_in_schema(const StatementContext& context, const std::string& schema,
@@ -91,6 +91,30 @@ std::vector<const TableEntry*> list_tables(const StatementContext& context) {
                           : context.snapshot->list_tables();
   std::erase_if(entries,
                 [](const TableEntry* entry) { return is_system_schema(entry->name.schema); });
+  return entries;
+}
+
+const TableEntry* find_table_by_id(const StatementContext& context, TableId id,
+                                   const std::string& as_of) {
+  if (const CatalogSnapshot* past = find_past_snapshot(context, {.as_of = as_of}))
+    return past->find_table(id);
+  if (!context.transaction || !context.transaction->get_write_set().is_open(id))
+    return context.snapshot->find_table(id);
+  const auto& current = context.transaction->get_write_set().get_tables().at(id).current;
+  return current ? &current->entry : nullptr;
+}
+
+std::vector<const TableEntry*> list_dependent_tables(const StatementContext& context) {
+  std::vector<const TableEntry*> entries = context.snapshot->list_dependent_tables();
+  if (context.transaction) {
+    const WriteSet& write_set = context.transaction->get_write_set();
+    std::erase_if(entries, [&](const TableEntry* entry) { return write_set.is_open(entry->id); });
+    for (const auto& [id, table] : write_set.get_tables()) {
+      if (table.current && !table.current->entry.referenced_tables.empty())
+        entries.push_back(&table.current->entry);
+    }
+  }
+  std::ranges::sort(entries, {}, &TableEntry::id);
   return entries;
 }
 

@@ -30,6 +30,11 @@ const TableEntry* find_table(const StatementContext& context, const TableName& n
                                                       const TableName& name);
 std::unexpected<Error> make_undefined_table_error(const TableName& name);
 std::vector<const TableEntry*> list_tables(const StatementContext& context);
+/// `as_of` is as in `TableName`. Returns null if there is no such relation.
+const TableEntry* find_table_by_id(const StatementContext& context, TableId id,
+                                   const std::string& as_of = {});
+/// Returns the entries that have `referenced_tables`, sorted by ID.
+std::vector<const TableEntry*> list_dependent_tables(const StatementContext& context);
 
 /// Returns null if the version is not in memory.
 std::shared_ptr<const TableVersion> find_loaded_version(const StatementContext& context,

@@ -1,19 +1,42 @@
 #include "sql/query/privileges.h"
 
+#include <algorithm>
+
+#include "sql/query/system_definition.h"
+
 namespace fenceline {
 namespace {
 
 bool has_ownership(const SessionAuthorization& user, const TableDefinition& table) {
-  return user.is_superuser || table.owner == user.user_id;
+  return user.is_superuser || user.has_privileges_of(table.owner);
 }
 
 }  // namespace
+
+SessionAuthorization assume_role(const SessionAuthorization& session, UserId role) {
+  SessionAuthorization result{session.identity, role, false,
+                              session.system,   "",   session.session_user_id};
+  if (const auto* user = session.system->find_user(role)) {
+    result.role_name = user->first;
+    result.is_superuser = user->second.is_superuser;
+    result.inherited_roles = session.system->list_roles(role, &Membership::inherits);
+  }
+  return result;
+}
+
+void update_grants(std::vector<Grant>& grants, UserId grantee, std::uint8_t privileges,
+                   bool is_granted) {
+  if (!std::ranges::contains(grants, grantee, &Grant::grantee)) grants.push_back({grantee});
+  std::uint8_t& held = std::ranges::find(grants, grantee, &Grant::grantee)->privileges;
+  held = is_granted ? held | privileges : held & ~privileges;
+  std::erase_if(grants, [](const Grant& grant) { return grant.privileges == 0; });
+}
 
 std::uint8_t get_privileges(const SessionAuthorization& user, const TableDefinition& table) {
   if (has_ownership(user, table)) return get_all_privileges(table);
   std::uint8_t privileges = 0;
   for (const Grant& grant : table.grants) {
-    if (grant.grantee == user.user_id || grant.grantee == kPublicUserId) {
+    if (user.has_privileges_of(grant.grantee) || grant.grantee == kPublicUserId) {
       privileges |= grant.privileges;
     }
   }
@@ -29,8 +52,15 @@ Status check_privileges(const SessionAuthorization& user, const TableDefinition&
   if ((get_privileges(user, table) & privileges) == privileges) return {};
   if ((privileges & ~get_all_privileges(table)) != 0)
     return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", table_name);
-  return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for table {}",
-                    table_name);
+  return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for {} {}",
+                    table.view ? "view" : "table", table_name);
+}
+
+Status check_privileges(const SessionAuthorization& user, const TableDependency& table) {
+  const auto check = [&](const SessionAuthorization& role) {
+    return check_privileges(role, *table.definition, table.name.name, table.privileges);
+  };
+  return table.view_owner ? check(assume_role(user, *table.view_owner)) : check(user);
 }
 
 }  // namespace fenceline

@@ -5,7 +5,7 @@
 
 #include "common/result.h"
 #include "schema/table_definition.h"
-#include "sql/query/statement_context.h"
+#include "sql/query/query_plan.h"
 
 namespace fenceline {
 
@@ -24,6 +24,13 @@ inline std::uint8_t get_all_privileges(const TableDefinition& relation) {
   return relation.sequence ? kSequencePrivileges : kAllPrivileges;
 }
 
+/// Returns `session` with `role` as its current role.
+SessionAuthorization assume_role(const SessionAuthorization& session, UserId role);
+
+/// Adds `privileges` to the entry of `grantee`, or removes them. An entry without any is deleted.
+void update_grants(std::vector<Grant>& grants, UserId grantee, std::uint8_t privileges,
+                   bool is_granted);
+
 /// Returns the user's `Privilege` flags. A superuser and the owner have all.
 std::uint8_t get_privileges(const SessionAuthorization& user, const TableDefinition& table);
 
@@ -31,5 +38,8 @@ std::uint8_t get_privileges(const SessionAuthorization& user, const TableDefinit
 [[nodiscard]] Status check_privileges(const SessionAuthorization& user,
                                       const TableDefinition& table, std::string_view table_name,
                                       std::uint8_t privileges);
+/// The same for a table of a plan.
+[[nodiscard]] Status check_privileges(const SessionAuthorization& user,
+                                      const TableDependency& table);
 
 }  // namespace fenceline

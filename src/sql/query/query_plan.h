@@ -29,6 +29,8 @@ struct TableDependency {
   std::shared_ptr<const TableDefinition> definition;
   /// The `Privilege` flags that the statement needs. The session checks them.
   std::uint8_t privileges = kSelectPrivilege;
+  /// The role that needs them instead of the current one, because its view reads the table.
+  std::optional<UserId> view_owner;
 };
 
 /// The memory of the values of a statement's parameters.

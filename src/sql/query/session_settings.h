@@ -37,6 +37,8 @@ struct SessionSettings {
   /// A statement that takes at least this long is logged.
   std::optional<std::chrono::milliseconds> min_logged_duration;
   bool enables_lookups = true;
+  /// Empty without SET ROLE.
+  std::string role;
   IsolationLevel default_isolation_level = IsolationLevel::kReadCommitted;
   bool is_read_only_by_default = false;
   /// The modes of the current transaction, where they differ from the defaults.

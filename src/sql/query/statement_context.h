@@ -39,9 +39,18 @@ struct SessionIdentity {
 /// A session's user and the schemas, as of one version of the system definition.
 struct SessionAuthorization {
   SessionIdentity identity;
+  /// The current role, which differs from the user after SET ROLE.
   UserId user_id;
   bool is_superuser = false;
   std::shared_ptr<const SystemDefinition> system;
+  std::string role_name;
+  UserId session_user_id;
+  /// The other roles whose privileges the current role has.
+  std::set<UserId> inherited_roles;
+
+  bool has_privileges_of(UserId role) const {
+    return role == user_id || inherited_roles.contains(role);
+  }
 };
 
 /// Everything that one execution of a statement observes. A copy may be read on any thread, but
@@ -94,6 +103,8 @@ struct StatementContext {
   QueryPlanner* planner = nullptr;
   /// Null except in those queries.
   std::shared_ptr<const CheckedRows> checked_rows;
+  /// Makes the binder fill in `BoundStatement::names`.
+  bool records_names = false;
 };
 
 }  // namespace fenceline

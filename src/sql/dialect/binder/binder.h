@@ -60,6 +60,12 @@ struct Binder {
   bool is_inferring_parameters = false;
   /// The relations of that pass, so that each reference is resolved once.
   absl::flat_hash_map<std::pair<const FromItem*, RelationUse>, const Relation*> resolved_relations;
+  /// The stored views whose queries are being bound, from the outermost.
+  std::vector<const Relation*> open_views;
+  /// The sum for the statement and `open_views`.
+  std::size_t nesting_depth = 0;
+  /// Null within a view, and without `BindingContext::records_names`.
+  RecordedNames* names = nullptr;
 };
 
 TypeList get_types(std::span<const Bound> values);

@@ -36,12 +36,12 @@ struct Relation {
   /// column or virtual column `rowid`.
   std::string duckdb_sql;
   std::vector<RelationColumn> columns;
-  /// Set for a stored table, whose definition has `columns` in the same order.
+  /// Set for a stored table or view, whose definition has `columns` in the same order.
   std::optional<TableDependency> table;
   /// Set for a system view.
   const QualifiedName* view_name = nullptr;
   /// If not empty, the SELECT that defines the relation, which is bound in its place.
-  std::string_view view_query;
+  std::string view_query;
 };
 
 /// kMerge is only the kind of a statement, whose target is resolved for each of its actions.
@@ -90,6 +90,10 @@ struct BindingContext {
   std::size_t max_cost = kMaxBindingCost;
   /// Like `resolve_relation`, for a name with an AS OF clause. May be empty.
   std::function<Result<Relation>(TableName)> resolve_past_relation;
+  /// The only database that a table name can have.
+  std::string_view database;
+  /// Whether to fill in `BoundStatement::names`.
+  bool records_names = false;
 };
 
 }  // namespace fenceline

@@ -21,6 +21,7 @@ namespace fenceline::dialect {
 struct BoundExpression;
 struct BoundQuery;
 struct BoundCall;
+struct RecordedNames;
 
 /// Null only where a field says so. A node can have several parents, as the operand of BETWEEN has.
 using Bound = const BoundExpression*;
@@ -173,7 +174,7 @@ struct BoundFrom {
   BoundFromKind kind = BoundFromKind::kTable;
   /// Names the row of any item but a join, whose columns are expressions of those of its inputs.
   SourceId source = 0;
-  /// For kTable. The columns of `source` are `relation->columns`.
+  /// For kTable, and the kSubquery of a stored view. The columns of `source` are its `columns`.
   const Relation* relation = nullptr;
   const BoundQuery* subquery = nullptr;
   const BoundCommonTable* common_table = nullptr;
@@ -331,6 +332,8 @@ struct BoundStatement {
   /// The second argument of a bound sequence function is an index in this list. An empty name
   /// stands for the value of the first argument.
   std::vector<SequenceReference> sequences;
+  /// Null without `BindingContext::records_names`.
+  const RecordedNames* names = nullptr;
   SourceId source_count = 0;
   /// The work of binding, which is at least the number of nodes that a traversal visits.
   std::size_t cost = 0;

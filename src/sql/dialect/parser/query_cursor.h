@@ -70,7 +70,7 @@ class QueryCursor : public TokenCursor {
    public:
     explicit NestingGuard(QueryCursor& cursor)
         : cursor_(cursor), sibling_height_(std::exchange(cursor.height_, 0)) {
-      check_nesting_depth(++cursor.depth_);
+      cursor.record_depth(++cursor.depth_);
       check_statement_limits();
     }
     NestingGuard(const NestingGuard&) = delete;
@@ -85,13 +85,18 @@ class QueryCursor : public TokenCursor {
   };
 
   /// Counts a node that a loop puts above everything that the current rule has parsed.
-  void add_tree_level() { check_nesting_depth(++height_); }
+  void add_tree_level() { record_depth(++height_); }
+  std::size_t get_max_depth() const { return max_depth_; }
 
   /// Holds the syntax tree.
   Arena& arena;
 
  private:
   std::uint32_t get_byte_position(const Token& token) const;
+  void record_depth(std::size_t depth) {
+    check_nesting_depth(depth);
+    max_depth_ = std::max(max_depth_, depth);
+  }
   /// Throws the error that `finish` reports.
   [[noreturn]] void throw_parse_error();
 
@@ -106,6 +111,7 @@ class QueryCursor : public TokenCursor {
   std::span<std::uint32_t> group_ends_;
   std::size_t depth_ = 0;
   std::size_t height_ = 0;
+  std::size_t max_depth_ = 0;
 };
 
 }  // namespace fenceline::dialect

@@ -118,6 +118,7 @@ struct FromItem {
   std::string_view alias;
   NameList column_aliases;
 
+  std::string_view database;
   std::string_view schema;
   std::string_view name;
   bool has_only_keyword = false;
@@ -254,6 +255,8 @@ struct Statement {
   std::span<const AssignedSubquery> assigned_subqueries;
   std::span<const MergeAction> merge_actions;
   std::span<const SelectItem> returning;
+  /// The greatest argument of `check_nesting_depth` during its parse.
+  std::size_t nesting_depth = 0;
 };
 
 }  // namespace fenceline::dialect
