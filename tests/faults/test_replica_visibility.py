@@ -269,8 +269,11 @@ def test_replica_paused_after_each_record_shows_all_of_a_change_or_none(start_wo
     store.remove_fault(outage)
 
     for record_count, pause in enumerate(pauses):
+        # A request for the paused slot can be a probe that precedes the replay of its predecessor.
+        pending_count = 2 * (record_count % 2)
+        wait_until(lambda count=pending_count: count_pending_changes(cluster, "replica-1") == count)
         wait_for_fault(store, pause, "injected", store.get_fault(pause)["injected"] + 1)
-        assert count_pending_changes(cluster, "replica-1") == 2 * (record_count % 2)
+        assert count_pending_changes(cluster, "replica-1") == pending_count
         assert reader.read_state(group) == answers[record_count // 2]
         store.remove_fault(pause)
     assert_current_state(reader, writer)
