@@ -62,15 +62,19 @@ void* operator new(std::size_t size) {
 }
 
 void operator delete(void* pointer) noexcept {
-  if (allocation_counter != nullptr) [[unlikely]]
+  if (allocation_counter != nullptr) [[unlikely]] {
     allocation_counter->remove_allocation(mi_usable_size(pointer));
+  } else if (FreeLists::current && FreeLists::current->push_block(pointer, mi_usable_size(pointer))) {
+    return;
+  }
   mi_free(pointer);
 }
 
 void operator delete(void* pointer, std::size_t size) noexcept {
-  if (allocation_counter != nullptr || FreeLists::current == nullptr ||
-      !FreeLists::current->push_block(pointer, size)) {
+  if (allocation_counter != nullptr || FreeLists::current == nullptr) {
     operator delete(pointer);
+  } else if (!FreeLists::current->push_block(pointer, FreeLists::round_size(size))) {
+    mi_free(pointer);
   }
 }
 

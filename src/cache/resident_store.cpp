@@ -108,7 +108,7 @@ std::optional<SharedBytes> ResidentStore::read_extent(const Extent& extent, bool
   if (!bytes) return std::nullopt;
   if (verify_extent(extent, *bytes)) return SharedBytes(*std::move(bytes));
   if (may_block) {
-    for (const Part& part : parts) record_loss(part.piece);
+    for (const Part& part : parts) record_loss(part.piece.id);
   }
   return std::nullopt;
 }
@@ -117,12 +117,12 @@ std::optional<SharedBytes> ResidentStore::read_derived(const PieceId& id, bool m
   std::unique_lock lock(mutex_);
   const auto entry = pieces_.find(id);
   if (entry == pieces_.end()) return std::nullopt;
-  const std::uint64_t file_size = entry->second.size;
+  const StoredPiece piece = entry->second;
   lock.unlock();
-  if (auto content = File::open_existing(get_path(id), may_block).read(0, file_size, may_block)) {
+  if (auto content = read_file(piece, {0, piece.size}, may_block)) {
     const auto checksum = load_big_endian<std::uint64_t>(content->data());
     SharedBytes bytes =
-        SharedBytes(*std::move(content)).slice(kDerivedHeaderSize, file_size - kDerivedHeaderSize);
+        SharedBytes(*std::move(content)).slice(kDerivedHeaderSize, piece.size - kDerivedHeaderSize);
     if (checksum == compute_derived_checksum(id, bytes.get_view())) return bytes;
   }
   if (may_block) record_loss(id);
@@ -137,16 +137,24 @@ std::optional<SharedBytes> ResidentStore::read_range(const ObjectId& object, Byt
 
 std::optional<SharedBytes> ResidentStore::read_piece(const StoredPiece& piece, ByteRange range,
                                                      bool may_block) {
-  std::optional<std::string> bytes;
-  if (may_block) {
-    bytes = File::open_existing(get_path(piece.id)).read(range.offset, range.length);
-    if (!bytes) record_loss(piece);
-  } else if (files_.get_mode() != PieceReadMode::kDirect) {
-    if (const std::shared_ptr<const File> file = open_piece(piece))
-      bytes = file->read(range.offset, range.length, files_.get_mode() == PieceReadMode::kMemory);
+  std::optional<std::string> bytes = read_file(piece, range, may_block);
+  if (bytes) return SharedBytes(*std::move(bytes));
+  if (may_block) record_loss(piece);
+  return std::nullopt;
+}
+
+std::optional<std::string> ResidentStore::read_file(const StoredPiece& piece, ByteRange range,
+                                                    bool may_block) {
+  const PieceReadMode mode = files_.get_mode();
+  if (!may_block && mode != PieceReadMode::kDirect) {
+    const std::shared_ptr<const File> file = open_piece(piece);
+    if (!file) return std::nullopt;
+    return file->read(range.offset, range.length, mode == PieceReadMode::kMemory);
   }
-  if (!bytes) return std::nullopt;
-  return SharedBytes(*std::move(bytes));
+  // Only io_uring reads the descriptors that have O_DIRECT.
+  if (!may_block && piece.id.kind == PieceKind::kPacked) return std::nullopt;
+  return File::open_existing(get_path(piece.id), may_block)
+      .read(range.offset, range.length, may_block);
 }
 
 std::shared_ptr<const File> ResidentStore::open_piece(const StoredPiece& piece) {
@@ -208,7 +216,7 @@ auto ResidentStore::find_parts(const ObjectId& object, ByteRange range) const ->
         continue;
       }
       const std::uint64_t length = std::min(range.length, id.size - (range.offset - id.offset));
-      if (length > longest.range.length) longest = {id, {range.offset, length}};
+      if (length > longest.range.length) longest = {entry->second, {range.offset, length}};
     }
     if (longest.range.length == 0) return {};
     parts.push_back(longest);
@@ -222,10 +230,9 @@ std::optional<std::string> ResidentStore::read_parts(const std::vector<Part>& pa
   std::optional<std::string> result;
   for (const auto& [piece, range] : parts) {
     std::optional<std::string> bytes =
-        File::open_existing(get_path(piece), may_block)
-            .read(range.offset - piece.offset, range.length, may_block);
+        read_file(piece, {range.offset - piece.id.offset, range.length}, may_block);
     if (!bytes) {
-      if (may_block) record_loss(piece);
+      if (may_block) record_loss(piece.id);
       return std::nullopt;
     }
     if (result) {

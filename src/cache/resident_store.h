@@ -60,7 +60,7 @@ class ResidentStore {
  private:
   /// The part `range` of an object, which `piece` holds.
   struct Part {
-    PieceId piece;
+    StoredPiece piece;
     ByteRange range;
   };
 
@@ -68,6 +68,7 @@ class ResidentStore {
   /// Returns no parts unless they cover all of `range`.
   std::vector<Part> find_parts(const ObjectId& object, ByteRange range) const;
   std::optional<std::string> read_parts(const std::vector<Part>& parts, bool may_block);
+  std::optional<std::string> read_file(const StoredPiece& piece, ByteRange range, bool may_block);
   bool reserve_space(std::uint64_t allocated_size);
   void index_piece(const PieceId& id, std::uint64_t file_size);
   /// Returns false if the piece was absent.

@@ -1,7 +1,9 @@
 #include "common/event.h"
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "common/io_deadlines.h"
 #include "common/io_mailbox.h"
 
 namespace fenceline {
@@ -39,6 +41,7 @@ Task<bool> Event::wait(Deadline deadline) {
 
   const auto waiter = std::make_shared<Waiter>();
   waiter->executor = co_await asio::this_coro::executor;
+  std::optional<IoDeadlines::Timer> io_timer;
   std::optional<asio::steady_timer> timer;
   std::list<std::shared_ptr<Waiter>>::iterator position;
   const auto suspend = [&](auto handler) {
@@ -47,6 +50,12 @@ Task<bool> Event::wait(Deadline deadline) {
     if (is_set_) return waiter->resume();
     position = waiters_.insert(waiters_.end(), waiter);
     if (deadline == kNoDeadline) return;
+    if (IoDeadlines::current != nullptr) {
+      // After a stall, the loop thereby handles the input that has arrived before the task resumes.
+      io_timer.emplace(deadline,
+                       [waiter] { asio::post(waiter->executor, [waiter] { waiter->resume(); }); });
+      return;
+    }
     timer.emplace(waiter->executor, deadline);
     timer->async_wait([waiter](boost::system::error_code) { waiter->resume(); });
   };

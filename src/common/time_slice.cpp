@@ -6,6 +6,7 @@
 
 #include "common/event.h"
 #include "common/free_lists.h"
+#include "common/io_deadlines.h"
 #include "common/io_mailbox.h"
 #include "common/metrics.h"
 
@@ -86,14 +87,18 @@ void run_with_time_slices(asio::io_context& context) {
   static auto& metrics = *new LongHandlerMetrics();
   FreeLists free_lists;
   const IoMailbox::Scope mailbox(context.get_executor());
+  IoDeadlines deadlines;
   IoThreadState state;
   io_thread = &state;
   TimePoint sample_time = Clock::now();
   Duration cpu_time = read_thread_cpu_time();
-  while (context.run_one() > 0) {
+  while (!context.stopped()) {
+    const Deadline deadline = deadlines.get_first_deadline();
+    deadline == kNoDeadline ? context.run_one() : context.run_one_until(deadline);
     state.slice_end = kNoDeadline;
     state.has_yielded = false;
     const TimePoint now = Clock::now();
+    deadlines.expire_timers(now);
     if (now < sample_time + kMinSamplePeriod) continue;
     sample_time = now;
     const Duration previous_cpu_time = std::exchange(cpu_time, read_thread_cpu_time());
