@@ -2,7 +2,7 @@
 
 Tests with servers depend on timing, so the suites of the release build share no core with
 another suite. Other builds, lint and the fuzzers have a low priority,
-and use the time that the tests leave on any core.
+and use the time that those suites leave on any core. A sanitizer's suite has the machine to itself.
 """
 
 import os
@@ -65,7 +65,12 @@ def list_stages() -> list[Stage]:
         Stage("test-package", release, follows=("demo",), cores=second_cores),
         Stage("test-clients", (*release, "client-programs"), ("test-package",), second_cores),
         # Together, these two would need more than all cores.
-        Stage("test-sanitized-tsan", (*release, "build-all-tsan"), release_suites, ALL_CORES),
+        Stage(
+            "test-sanitized-tsan",
+            (*release, "build-all-tsan"),
+            (*release_suites, "lint"),
+            ALL_CORES,
+        ),
         Stage(
             "test-sanitized-asan", (*release, "build-all-asan"), ("test-sanitized-tsan",), ALL_CORES
         ),
