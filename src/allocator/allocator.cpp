@@ -64,7 +64,8 @@ void* operator new(std::size_t size) {
 void operator delete(void* pointer) noexcept {
   if (allocation_counter != nullptr) [[unlikely]] {
     allocation_counter->remove_allocation(mi_usable_size(pointer));
-  } else if (FreeLists::current && FreeLists::current->push_block(pointer, mi_usable_size(pointer))) {
+  } else if (FreeLists::current &&
+             FreeLists::current->push_block(pointer, mi_usable_size(pointer))) {
     return;
   }
   mi_free(pointer);

@@ -121,25 +121,30 @@ class SliceEvaluator {
  private:
   struct Selection {
     const ColumnPage* page = nullptr;
+    /// The rows of `page` that the first key column does not exclude.
+    RowRange candidates;
+    /// Relative to `candidates`.
     RowRange rows;
     /// Relative to `rows`. Empty if they all match.
     std::vector<std::uint32_t> matches;
-    /// By position. Null for a column that selects no rows.
-    absl::InlinedVector<std::shared_ptr<const ColumnVector>, kInlineColumnCount> whole_columns;
+    /// The candidates' values by position. Null for a column that selects no rows.
+    absl::InlinedVector<std::shared_ptr<const ColumnVector>, kInlineColumnCount> decoded_columns;
   };
 
   Status select_rows(const ColumnPage& page) {
-    Selection& selection = selections_.emplace_back(&page);
+    Selection& selection = selections_.emplace_back(&page, RowRange{0, page.row_count});
     RowRange& rows = selection.rows;
     std::vector<std::uint32_t>& matches = selection.matches;
-    selection.whole_columns.resize(types_.size());
+    selection.decoded_columns.resize(types_.size());
+    RETURN_IF_ERROR(narrow_candidates(selection));
     for (const std::size_t position : selector_.key_positions)
-      RETURN_IF_ERROR(decode_whole_column(selection, position));
+      RETURN_IF_ERROR(decode_candidates(selection, position));
     const MatchLimit limit{selector_.limit.count - row_count_, selector_.limit.is_backward};
-    rows = limit.clip_rows(find_key_range(selector_, selection.whole_columns, page.row_count));
+    rows = limit.clip_rows(
+        find_key_range(selector_, selection.decoded_columns, selection.candidates.size()));
     if (!selector_.filter_values.empty()) {
-      RETURN_IF_ERROR(decode_whole_column(selection, selector_.filter_position));
-      matches = find_matching_rows(*selection.whole_columns[selector_.filter_position], rows,
+      RETURN_IF_ERROR(decode_candidates(selection, selector_.filter_position));
+      matches = find_matching_rows(*selection.decoded_columns[selector_.filter_position], rows,
                                    selector_.filter_values);
       rows = matches.empty() ? RowRange() : RowRange{matches.front(), matches.back() + 1};
       if (matches.size() == rows.size()) matches.clear();
@@ -150,14 +155,27 @@ class SliceEvaluator {
     return {};
   }
 
+  Status narrow_candidates(Selection& selection) const {
+    if (selector_.key_positions.size() < 2) return {};
+    const std::size_t position = selector_.key_positions.front();
+    RETURN_IF_ERROR(decode_candidates(selection, position));
+    const ColumnVector& whole = *selection.decoded_columns[position];
+    selection.candidates = find_candidate_rows(selector_, whole);
+    auto column = std::make_shared<ColumnVector>(whole.physical_type);
+    column->append_range(whole, selection.candidates.first, selection.candidates.size());
+    selection.decoded_columns[position] = std::move(column);
+    return {};
+  }
+
   Status append_rows(const Selection& selection, std::size_t position, RowRange rows,
                      ColumnVector& column) const {
-    if (const auto& whole = selection.whole_columns[position]) {
+    if (const auto& whole = selection.decoded_columns[position]) {
       column.append_range(*whole, rows.first, rows.size());
       return {};
     }
-    return append_page_rows(*selection.page, page_indexes_[position], *types_[position], rows,
-                            column);
+    const std::size_t base = selection.candidates.first;
+    return append_page_rows(*selection.page, page_indexes_[position], *types_[position],
+                            {base + rows.first, base + rows.end}, column);
   }
 
   Status append_selection(const Selection& selection, std::size_t position,
@@ -169,11 +187,12 @@ class SliceEvaluator {
     return {};
   }
 
-  Status decode_whole_column(Selection& selection, std::size_t position) const {
-    if (selection.whole_columns[position]) return {};
+  Status decode_candidates(Selection& selection, std::size_t position) const {
+    if (selection.decoded_columns[position]) return {};
     auto column = std::make_shared<ColumnVector>(get_physical_type(*types_[position]));
-    RETURN_IF_ERROR(append_rows(selection, position, {0, selection.page->row_count}, *column));
-    selection.whole_columns[position] = std::move(column);
+    if (const std::size_t row_count = selection.candidates.size(); row_count > 0)
+      RETURN_IF_ERROR(append_rows(selection, position, {0, row_count}, *column));
+    selection.decoded_columns[position] = std::move(column);
     return {};
   }
 

@@ -55,6 +55,15 @@ RowRange find_key_range(const RowSelector& selector,
   return {first, std::max(first, selector.upper ? count_rows_below(*selector.upper) : row_count)};
 }
 
+RowRange find_candidate_rows(const RowSelector& selector, const ColumnVector& first_column) {
+  const RowRange all{0, first_column.size()};
+  const auto find_equal_rows = [&](std::string_view bound) {
+    return bound.empty() ? all : narrow_to_value(first_column, bound, all);
+  };
+  const std::size_t first = find_equal_rows(selector.lower).first;
+  return {first, std::max(first, find_equal_rows(selector.upper.value_or("")).end)};
+}
+
 std::vector<std::uint32_t> find_matching_rows(const ColumnVector& column, RowRange rows,
                                               std::span<const std::string_view> values) {
   std::vector<std::uint32_t> matches;
@@ -66,6 +75,14 @@ std::vector<std::uint32_t> find_matching_rows(const ColumnVector& column, RowRan
   if (column.physical_type == PhysicalType::kInteger && values.size() == 1) {
     const std::int64_t value = decode_integer_bound(values.front());
     find_matches([&](std::size_t row) { return column.integers[row] == value; });
+    return matches;
+  }
+  if (column.physical_type == PhysicalType::kBytes && values.size() == 1) {
+    std::string_view encoded = values.front();
+    const std::optional<Value> value = consume_key_value(encoded, PhysicalType::kBytes);
+    if (!value || !encoded.empty()) return matches;
+    const std::string_view bytes = std::get<std::string>(*value);
+    find_matches([&](std::size_t row) { return column.get_bytes(row) == bytes; });
     return matches;
   }
   EncodedKey key;

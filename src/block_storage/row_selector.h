@@ -51,6 +51,9 @@ RowRange find_key_range(const RowSelector& selector,
                         std::span<const std::shared_ptr<const ColumnVector>> columns,
                         std::size_t row_count);
 
+/// Returns the rows that can be within the key range, judging by the first key column alone.
+RowRange find_candidate_rows(const RowSelector& selector, const ColumnVector& first_column);
+
 /// Narrows `batch`, which starts at the first row of its columns, to the key range of `selector`.
 inline void narrow_batch(const RowSelector& selector, RowBatch& batch) {
   const RowRange rows = find_key_range(selector, batch.columns, batch.row_count);

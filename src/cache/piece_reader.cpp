@@ -13,12 +13,12 @@ constexpr std::uint64_t kMinDirectoryReadSize = 4096;
 
 }  // namespace
 
-auto PieceReader::open_pieces(const ObjectId& file, std::span<const FileColumn> columns)
-    -> OpenPieces {
+auto PieceReader::open_pieces(const ObjectId& file, std::span<const FileColumn> columns,
+                              std::optional<std::uint64_t> offset) -> OpenPieces {
   OpenPieces pieces;
   DiskTier* disk = local_reader_.get_disk();
   if (disk == nullptr) return pieces;
-  for (const StoredPiece& stored : disk->get_resident_store().list_packed_pieces(file)) {
+  for (const StoredPiece& stored : disk->get_resident_store().list_packed_pieces(file, offset)) {
     std::shared_ptr<const PieceDirectory> directory = load_directory(stored);
     if (!directory) continue;
     if (std::optional<ColumnIndexes> indexes = directory->find_columns(columns))
@@ -64,7 +64,7 @@ std::optional<RowGroupPages> PieceReader::read_pages(const OpenPiece& piece, Pag
 
 std::optional<RowGroupPages> PieceReader::read_row_group(const Extent& extent,
                                                          std::span<const FileColumn> columns) {
-  for (const OpenPiece& piece : open_pieces(extent.object, columns)) {
+  for (const OpenPiece& piece : open_pieces(extent.object, columns, extent.offset)) {
     if (const std::optional<std::size_t> group = piece.directory->find_group(extent))
       return read_pages(piece, piece.directory->get_pages(*group));
   }

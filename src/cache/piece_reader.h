@@ -23,8 +23,10 @@ class PieceReader {
   explicit PieceReader(LocalReader& local_reader, bool may_block = false)
       : local_reader_(local_reader), may_block_(may_block) {}
 
-  /// Returns the pieces of `file` that have all of `columns`.
-  OpenPieces open_pieces(const ObjectId& file, std::span<const FileColumn> columns);
+  /// Returns the pieces of `file` that have all of `columns`, and that cover its `offset`, if
+  /// given.
+  OpenPieces open_pieces(const ObjectId& file, std::span<const FileColumn> columns,
+                         std::optional<std::uint64_t> offset = std::nullopt);
   /// Returns verified pages. A corrupt one makes its piece count as lost.
   std::optional<RowGroupPages> read_pages(const OpenPiece& piece, PageRange range);
   std::optional<RowGroupPages> read_row_group(const Extent& extent,

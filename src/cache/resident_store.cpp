@@ -168,12 +168,14 @@ void ResidentStore::record_loss(const StoredPiece& piece) {
 }
 
 absl::InlinedVector<StoredPiece, 2> ResidentStore::list_packed_pieces(
-    const ObjectId& object) const {
+    const ObjectId& object, std::optional<std::uint64_t> offset) const {
   absl::InlinedVector<StoredPiece, 2> pieces;
   const std::scoped_lock lock(mutex_);
   for (auto entry = pieces_.lower_bound({object, PieceKind::kPacked});
-       entry != pieces_.end() && entry->first.object == object; ++entry)
-    pieces.push_back(entry->second);
+       entry != pieces_.end() && entry->first.object == object; ++entry) {
+    if (!offset || *offset - entry->first.offset < entry->first.size)
+      pieces.push_back(entry->second);
+  }
   return pieces;
 }
 

@@ -50,7 +50,9 @@ class ResidentStore {
   bool contains(const PieceId& id) const;
   bool contains_range(const ObjectId& object, ByteRange range) const;
   std::vector<StoredPiece> list_pieces() const;
-  absl::InlinedVector<StoredPiece, 2> list_packed_pieces(const ObjectId& object) const;
+  /// With an `offset` in `object`, only those whose byte range contains it.
+  absl::InlinedVector<StoredPiece, 2> list_packed_pieces(
+      const ObjectId& object, std::optional<std::uint64_t> offset = std::nullopt) const;
   /// Returns the planned and derived pieces that reads have found lost since the last call.
   std::vector<PieceId> take_lost_pieces();
   /// The allocated size of all pieces, and of the staged ones among them.

@@ -92,7 +92,8 @@ std::optional<std::size_t> ManifestRowReader::read_resident_rows(PieceReader& re
            query_.key_positions.end();
   };
 
-  for (const PieceReader::OpenPiece& piece : reader.open_pieces(run.file.id, columns)) {
+  for (const PieceReader::OpenPiece& piece :
+       reader.open_pieces(run.file.id, columns, run.file_offset)) {
     const PieceDirectory& directory = *piece.directory;
     const std::optional<RowRange> groups = find_run_groups(directory, run, searched);
     if (!groups || !has_key_order(directory.get_layout())) continue;

@@ -27,7 +27,8 @@ Result<ManifestRuns> ManifestRuns::list_runs(const Manifest& manifest) {
           extent.offset != previous.offset + previous.size) {
         runs.push_back({.file = block.get_file(block.get_file_index(extent)),
                         .first_key = group.first_key,
-                        .block_index = blocks.size() - 1});
+                        .block_index = blocks.size() - 1,
+                        .file_offset = extent.offset});
       }
       runs.back().last_key = group.last_key;
       runs.back().row_count += group.row_count;

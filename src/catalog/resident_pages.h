@@ -20,6 +20,8 @@ struct RowGroupRun {
   std::uint64_t row_count = 0;
   /// An index into `ManifestRuns::blocks`.
   std::size_t block_index = 0;
+  /// Of the first row group. Set only for a slice, whose file can have many pieces.
+  std::optional<std::uint64_t> file_offset;
 };
 
 /// The runs of a manifest or a section: one for each block, unless it has slices.

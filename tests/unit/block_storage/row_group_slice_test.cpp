@@ -36,9 +36,9 @@ Value generate_value(const DataType& type, std::mt19937_64& random, int bit_coun
   std::unreachable();
 }
 
-/// One row group with a sorted key column, a column of three values, and one of each chunk type.
+/// One row group with a sorted key column, one of `cycle_size` values, and one of each chunk type.
 struct TestRowGroup {
-  TestRowGroup(int bit_count, double null_fraction) {
+  TestRowGroup(int bit_count, double null_fraction, std::size_t cycle_size = 3) {
     using enum TypeId;
     std::mt19937_64 random(static_cast<std::uint64_t>(bit_count));
     std::vector<ColumnDefinition> definitions;
@@ -49,8 +49,8 @@ struct TestRowGroup {
       ColumnVector& column = columns.emplace_back(type.get_physical_type());
       for (std::size_t row = 0; row < kRowCount; ++row) {
         if (columns.size() <= 2) {
-          column.append_value(
-              static_cast<std::int64_t>(columns.size() == 1 ? row / kRowsPerKey : row % 3));
+          column.append_value(static_cast<std::int64_t>(columns.size() == 1 ? row / kRowsPerKey
+                                                                            : row % cycle_size));
         } else if (std::bernoulli_distribution(null_fraction)(random)) {
           column.append_null();
         } else {
@@ -120,6 +120,43 @@ TEST(RowGroupSliceTest, returns_only_rows_with_filter_values) {
   row_group.expect_slice({kKeyPositions, encode_integer(51), std::nullopt, 1, values},
                          {1020, 1022, 1023});
   row_group.expect_slice({kKeyPositions, encode_integer(3), std::nullopt, 0, values}, {});
+}
+
+TEST(RowGroupSliceTest, returns_rows_between_any_prefixes_of_two_column_keys) {
+  const TestRowGroup row_group(20, 0.3, kRowsPerKey);
+  const auto encode_row_key = [](std::size_t row) {
+    return encode_integer(row / kRowsPerKey) + encode_integer(row % kRowsPerKey);
+  };
+  constexpr std::array<std::size_t, 2> kPositions = {0, 1};
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 300; ++round) {
+    const std::size_t lower_row = random() % (kRowCount + 50);
+    const EncodedKey lower = encode_row_key(lower_row).substr(0, random() % 24);
+    const std::size_t upper_row = lower_row + random() % 60;
+    const EncodedKey upper = encode_row_key(upper_row).substr(0, random() % 24);
+    const KeyRange range{lower, round % 10 == 0 ? std::nullopt : std::optional(upper)};
+    std::vector<std::size_t> rows;
+    for (std::size_t row = 0; row < kRowCount; ++row) {
+      if (range.contains(encode_row_key(row))) rows.push_back(row);
+    }
+    row_group.expect_slice({kPositions, range.lower, range.upper}, rows);
+  }
+}
+
+TEST(RowGroupSliceTest, returns_only_rows_with_one_text_value) {
+  constexpr std::size_t kTextPosition = 7;
+  const TestRowGroup row_group(3, 0.3);
+  const ColumnVector& column = row_group.columns[kTextPosition];
+  for (const std::string text : {"", "-1", "2", "absent"}) {
+    std::vector<std::size_t> rows;
+    for (std::size_t row = 0; row < kRowCount; ++row) {
+      if (!column.is_null(row) && column.get_bytes(row) == text) rows.push_back(row);
+    }
+    EXPECT_EQ(rows.empty(), text == "absent");
+    const EncodedKey value = encode_key_value(text);
+    const std::array<std::string_view, 1> values = {value};
+    row_group.expect_slice({.filter_position = kTextPosition, .filter_values = values}, rows);
+  }
 }
 
 TEST(RowGroupSliceTest, rejects_truncated_row_group_and_slice) {

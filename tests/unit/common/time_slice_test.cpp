@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "common/concurrency.h"
+#include "common/event.h"
 #include "common/metrics.h"
 #include "common/runtime.h"
 
@@ -57,6 +58,31 @@ Task<bool> exhaust_slice() {
 }
 
 TEST_F(TimeSlice, starts_again_in_each_handler) { EXPECT_FALSE(run_on_io_thread(exhaust_slice())); }
+
+Task<> record_wait(Event& event, Deadline deadline, char name, std::string& order, Event& next) {
+  const bool is_set = co_await event.wait(deadline);
+  EXPECT_TRUE(is_set || Clock::now() >= deadline);
+  order += {name, is_set ? '+' : '-'};
+  next.set();
+}
+
+Task<std::string> list_wait_outcomes() {
+  const Executor executor = co_await asio::this_coro::executor;
+  const TimePoint now = Clock::now();
+  std::string order;
+  std::array<Event, 4> events;
+  auto& [unset, first_timeout, second_timeout, end] = events;
+  spawn_task(executor, record_wait(second_timeout, now + std::chrono::hours(1), 'a', order, end));
+  spawn_task(executor,
+             record_wait(unset, now + std::chrono::milliseconds(20), 'b', order, second_timeout));
+  spawn_task(executor, record_wait(unset, now, 'c', order, first_timeout));
+  co_await end.wait();
+  co_return order;
+}
+
+TEST_F(TimeSlice, ends_waits_in_the_order_of_their_deadlines) {
+  EXPECT_EQ(run_on_io_thread(list_wait_outcomes()), "c-b-a+");
+}
 
 Task<> consume_cpu_time(double seconds) {
   const auto read_cpu_time = [] {
