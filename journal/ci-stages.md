@@ -30,6 +30,7 @@ All but the last ran beside other builds, at load averages of 100 to 180. That h
 | `worksteal` in the order of the files | Each suite ended with minutes on one worker. Tests marked `slow` now start first |
 | The sanitizers' unit tests before pytest | 3 minutes in each suite, mostly on three cores. They now run beside it |
 | Both sanitizer suites at once, with little other load | 200 runnable threads on 32 cores, and one timeout in each suite. The run still took 28 minutes with a warm ccache. They now run in sequence, each on all cores |
+| The TSan suite beside lint | Two runs of about six failed, each in another TSan test. One took a probe for a later slot as proof that the replica had applied the earlier one. The suite now follows lint |
 
 One TSan test, `test_answers_are_right_with_other_keys_large_accounts_and_joins`, failed once at such a load: its
 replica answered about 220 of 300 queries/s.
