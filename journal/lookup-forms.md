@@ -63,3 +63,23 @@ replica, system calls have 37% of the samples: `send` 17, `epoll_wait` with its 
 `experiments/direct_owner_call.patch` lets a statement await its owner's reply itself, with one timer, and starts a
 background task only for a late reply. Two pools as above, at a load average of 104 to 110, took 421, 473, 483, 475 and
 467 µs without it, and 456, 483, 461, 478 and 461 µs with it. It is not applied, because it complicates hedging.
+
+## The event loop, the allocator and the owner
+
+Two pools of eight replicas ran at the same time, at 450 queries/s for each replica and a load average of 40 to 100. The
+builds then changed pools. Each figure is the mean ratio of six such pairs, at 390 to 500 µs for a lookup.
+
+| Change | CPU time |
+|---|---|
+| Wait deadlines as the timeout of `epoll_wait`, free lists up to 16 KiB, and kept descriptors for index pages | -2.3% |
+| Those, and: only a slice's own piece is opened, later key columns are decoded only for the first one's matches, and one text value is compared without its key encoding | -4.5% |
+| Free lists as arrays with a prefetch, in place of links within the blocks | A further -1.1% |
+
+The first attempt to measure the three changes of the first row apart failed: one pool had started from a copy with
+other addresses, and was still in its grace period. Asio's frames now use `operator new`, because its own cache ends
+with each `run_one`; that was not measured by itself. With 32 I/O threads in place of 2, a lookup took 616 µs and 6.2 context
+switches in place of 445 and 3.1, before these changes.
+
+A lookup runs at well under one instruction for each cycle, because each wake-up finds the caches cold. Removed
+instructions therefore gain less than their share. Moving idle connections onto fewer threads was not built: a connection's timers and
+tasks are bound to its loop, and at such rates a replica needs a quarter of a core.

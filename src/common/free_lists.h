@@ -4,7 +4,6 @@
 #include <bit>
 #include <cstddef>
 #include <new>
-#include <utility>
 
 namespace fenceline {
 
@@ -19,8 +18,8 @@ class FreeLists {
   FreeLists(const FreeLists&) = delete;
   ~FreeLists() {
     current = nullptr;
-    for (List& list : lists_) {
-      while (list.first != nullptr) operator delete(std::exchange(list.first, list.first->next));
+    for (std::size_t index = 0; index < kListCount; ++index) {
+      while (counts_[index] > 0) operator delete(blocks_[index][counts_[index]--]);
     }
   }
 
@@ -33,33 +32,24 @@ class FreeLists {
   /// `size` is rounded. Returns null if its list is empty.
   void* pop_block(std::size_t size) {
     if (!has_list(size)) return nullptr;
-    List& list = lists_[get_index(size)];
-    if (list.first == nullptr) return nullptr;
-    list.size -= size;
-    return std::exchange(list.first, list.first->next);
+    const std::size_t index = get_index(size);
+    if (counts_[index] == 0) return nullptr;
+    __builtin_prefetch(blocks_[index][counts_[index] - 1], 1);
+    return blocks_[index][counts_[index]--];
   }
 
   /// `block` has `size` bytes. Returns false if the caller must free it.
   bool push_block(void* block, std::size_t size) {
     if (block == nullptr || !has_list(size) || size != round_size(size)) return false;
-    List& list = lists_[get_index(size)];
-    if (list.size + size > kMaxListSize) return false;
-    list.size += size;
-    list.first = new (block) Block{list.first};
+    const std::size_t index = get_index(size);
+    if (counts_[index] == kMaxBlockCount || counts_[index] * size >= kMaxBlockSize) return false;
+    blocks_[index][++counts_[index]] = block;
     return true;
   }
 
  private:
-  struct Block {
-    Block* next = nullptr;
-  };
-  struct List {
-    Block* first = nullptr;
-    std::size_t size = 0;
-  };
-
   static constexpr std::size_t kMaxBlockSize = 16 << 10;
-  static constexpr std::size_t kMaxListSize = 28 << 10;
+  static constexpr std::size_t kMaxBlockCount = 63;
   static constexpr std::size_t kListCount = 36;
 
   static bool has_list(std::size_t size) { return size - 1 < kMaxBlockSize; }
@@ -69,7 +59,10 @@ class FreeLists {
     return ((get_shift(size) - 4) * 4) + ((size - 1) >> get_shift(size));
   }
 
-  std::array<List, kListCount> lists_{};
+  std::array<unsigned char, kListCount> counts_{};
+  /// Each list starts at its element 1. A link within a block would make `pop_block` wait for
+  /// memory.
+  std::array<std::array<void*, kMaxBlockCount + 1>, kListCount> blocks_{};
 };
 
 }  // namespace fenceline

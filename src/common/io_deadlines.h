@@ -10,7 +10,7 @@ namespace fenceline {
 
 /// The deadlines of the waits on one I/O thread, which uses the first one as the timeout of its
 /// `epoll_wait`. A deadline is up to 1 ms late, but costs no system call, and no wake-up once it is
-/// removed. An Asio timer costs both. See journal/io-threads.md.
+/// removed. An Asio timer costs both. See journal/lookup-forms.md.
 class IoDeadlines {
   using Callbacks = std::map<std::pair<Deadline, std::uint64_t>, std::move_only_function<void()>>;
 
