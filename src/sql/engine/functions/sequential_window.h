@@ -21,12 +21,13 @@ class SequentialWindow {
   static duckdb::AggregateFunction make_function(const std::string& name) {
     using duckdb::AggregateFunction;
     const duckdb::LogicalType type = to_duckdb_type(SqlTraits<Input>::kType);
+    // DuckDB's constructor for a window function copies its own uninitialized `name`.
     AggregateFunction function(
-        duckdb::vector<duckdb::LogicalType>(ArgumentCount, type), type,
+        name, duckdb::vector<duckdb::LogicalType>(ArgumentCount, type), type,
         AggregateFunction::StateSize<SequentialWindow>,
         [](const AggregateFunction&, duckdb::data_ptr_t state) { new (state) SequentialWindow(); },
-        nullptr, evaluate_frame);
-    function.name = name;
+        nullptr, nullptr, nullptr, duckdb::FunctionNullHandling::DEFAULT_NULL_HANDLING);
+    function.window = evaluate_frame;
     function.destructor = [](duckdb::Vector& states, duckdb::AggregateInputData&,
                              duckdb::idx_t count) {
       for (duckdb::idx_t index = 0; index < count; ++index)
