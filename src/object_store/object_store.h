@@ -57,6 +57,10 @@ class ObjectReader {
   /// Returns exactly `range.length` bytes. Errors: kOutOfRange if `range` exceeds the object.
   virtual Task<Result<SharedBytes>> read_range(std::string key, ByteRange range,
                                                RequestOptions options) = 0;
+
+  /// Like `read_range`, with the tag of the whole object. By default, it reads all of that.
+  virtual Task<Result<ObjectContent>> read_tagged_range(std::string key, ByteRange range,
+                                                        RequestOptions options);
 };
 
 struct WriteCondition {
@@ -69,6 +73,13 @@ struct WriteCondition {
 struct ListedObject {
   std::string key;
   std::uint64_t size = 0;
+  EntityTag entity_tag;
+};
+
+struct ListingPage {
+  std::vector<ListedObject> objects;
+  /// Whether further keys can follow. `objects` is then not empty.
+  bool is_truncated = false;
 };
 
 /// The operations that only a candidate may use. Thread-safe.
@@ -94,6 +105,10 @@ class ObjectWriter {
   virtual Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix,
                                                                std::string start_after,
                                                                RequestOptions options) = 0;
+
+  /// Returns the first objects of `list_objects`. By default, that is all of them.
+  virtual Task<Result<ListingPage>> list_page(std::string prefix, std::string start_after,
+                                              RequestOptions options);
 };
 
 }  // namespace fenceline

@@ -57,8 +57,15 @@ class S3Store final : public ObjectStore {
 
   Task<Result<SharedBytes>> read_range(std::string key, ByteRange range,
                                        RequestOptions options) override {
+    CO_ASSIGN_OR_RETURN(ObjectContent content,
+                        co_await read_tagged_range(std::move(key), range, options));
+    co_return std::move(content.bytes);
+  }
+
+  Task<Result<ObjectContent>> read_tagged_range(std::string key, ByteRange range,
+                                                RequestOptions options) override {
     // A Range header cannot express an empty range.
-    if (range.length == 0) co_return SharedBytes();
+    if (range.length == 0) co_return ObjectContent();
     HttpRequest request{
         .method = "GET", .url = get_url(key), .options = options, .range_size = range.length};
     request.headers.push_back(
@@ -68,7 +75,7 @@ class S3Store final : public ObjectStore {
       co_return make_error(ErrorCode::kOutOfRange, "GET {} at offset={} gave size={}, expected {}",
                            key, range.offset, response.body.size(), range.length);
     }
-    co_return std::move(response.body);
+    co_return ObjectContent{std::move(response.body), std::move(response.entity_tag)};
   }
 
   Task<Result<EntityTag>> write_object(std::string key, SharedBytes bytes, WriteCondition condition,
@@ -128,42 +135,57 @@ class S3Store final : public ObjectStore {
 
   Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix, std::string start_after,
                                                        RequestOptions options) override {
-    const TimePoint start_time = Clock::now();
-    std::vector<ListedObject> objects;
-    std::string position;
-    if (!start_after.empty()) position = "&start-after=" + encode_parameter(prefix_ + start_after);
-    while (true) {
-      const HttpRequest request{.method = "GET",
-                                .url = fmt::format("{}/?list-type=2&prefix={}{}", bucket_url_,
-                                                   encode_parameter(prefix_ + prefix), position),
-                                .options = renew_deadline(options, start_time)};
-      CO_ASSIGN_OR_RETURN(ListingPage page, co_await fetch_listing_page(request, prefix));
-      std::ranges::move(page.objects, std::back_inserter(objects));
-      if (page.continuation_token.empty()) co_return objects;
-      position = "&continuation-token=" + encode_parameter(page.continuation_token);
-    }
+    CO_ASSIGN_OR_RETURN(ListingPage listing, co_await fetch_pages(prefix, start_after, options,
+                                                                  /*stops_after_first_key=*/false));
+    co_return std::move(listing.objects);
+  }
+
+  Task<Result<ListingPage>> list_page(std::string prefix, std::string start_after,
+                                      RequestOptions options) override {
+    co_return co_await fetch_pages(prefix, start_after, options, /*stops_after_first_key=*/true);
   }
 
  private:
-  struct ListingPage {
+  struct ListingResponse {
     std::vector<ListedObject> objects;
     /// Empty on the last page.
     std::string continuation_token;
   };
 
+  /// A truncated response can be empty, if it covers only delete markers.
+  Task<Result<ListingPage>> fetch_pages(const std::string& prefix, const std::string& start_after,
+                                        RequestOptions options, bool stops_after_first_key) {
+    const TimePoint start_time = Clock::now();
+    ListingPage listing;
+    std::string position;
+    if (!start_after.empty()) position = "&start-after=" + encode_parameter(prefix_ + start_after);
+    do {
+      const HttpRequest request{.method = "GET",
+                                .url = fmt::format("{}/?list-type=2&prefix={}{}", bucket_url_,
+                                                   encode_parameter(prefix_ + prefix), position),
+                                .options = renew_deadline(options, start_time)};
+      CO_ASSIGN_OR_RETURN(ListingResponse page, co_await fetch_listing_page(request, prefix));
+      std::ranges::move(page.objects, std::back_inserter(listing.objects));
+      listing.is_truncated = !page.continuation_token.empty();
+      position = "&continuation-token=" + encode_parameter(page.continuation_token);
+    } while (listing.is_truncated && (!stops_after_first_key || listing.objects.empty()));
+    co_return listing;
+  }
+
   /// A listing has no checksum. A page that is evidently corrupt is requested again.
-  Task<Result<ListingPage>> fetch_listing_page(const HttpRequest& request,
-                                               std::string_view prefix) {
+  Task<Result<ListingResponse>> fetch_listing_page(const HttpRequest& request,
+                                                   std::string_view prefix) {
     for (int attempt_count = 1;; ++attempt_count) {
       CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(request, prefix));
-      Result<ListingPage> page = parse_listing_page(response.body, prefix);
+      Result<ListingResponse> page = parse_listing_page(response.body, prefix);
       if (page || attempt_count == kMaxPageAttemptCount) co_return page;
     }
   }
 
-  Result<ListingPage> parse_listing_page(const SharedBytes& body, std::string_view prefix) const {
+  Result<ListingResponse> parse_listing_page(const SharedBytes& body,
+                                             std::string_view prefix) const {
     ASSIGN_OR_RETURN(const XmlTree tree, parse_xml(body, "ListBucketResult"));
-    ListingPage page;
+    ListingResponse page;
     for (const auto& [name, element] : tree) {
       if (name != "Contents") continue;
       std::optional<std::string> key = find_relative_key(element);
@@ -171,7 +193,8 @@ class S3Store final : public ObjectStore {
         return make_error(ErrorCode::kUnavailable, "listing of prefix={:?} contains key={:?}",
                           prefix_ + std::string(prefix), element.get("Key", ""));
       }
-      page.objects.emplace_back(*std::move(key), element.get("Size", std::uint64_t{0}));
+      page.objects.emplace_back(*std::move(key), element.get("Size", std::uint64_t{0}),
+                                element.get("ETag", ""));
     }
     if (tree.get("IsTruncated", "false") == "false") return page;
     page.continuation_token = tree.get("NextContinuationToken", "");

@@ -36,12 +36,9 @@ class MemoryObjectStore final : public ObjectStore {
 
   Task<Result<SharedBytes>> read_range(std::string key, ByteRange range,
                                        RequestOptions options) override {
-    CO_ASSIGN_OR_RETURN(const ObjectContent content, co_await read_object(key, options));
-    if (range.offset + range.length > content.bytes.size()) {
-      co_return make_error(ErrorCode::kOutOfRange, "the range exceeds size={} of key \"{}\"",
-                           content.bytes.size(), key);
-    }
-    co_return content.bytes.slice(range.offset, range.length);
+    CO_ASSIGN_OR_RETURN(const ObjectContent content,
+                        co_await read_tagged_range(key, range, options));
+    co_return content.bytes;
   }
 
   Task<Result<EntityTag>> write_object(std::string key, SharedBytes bytes, WriteCondition condition,
@@ -71,7 +68,7 @@ class MemoryObjectStore final : public ObjectStore {
     std::vector<ListedObject> listed;
     for (const auto& [key, content] : objects_) {
       if (key.starts_with(prefix) && key > start_after) {
-        listed.emplace_back(key, content.bytes.size());
+        listed.emplace_back(key, content.bytes.size(), content.entity_tag);
       }
     }
     co_return listed;

@@ -101,7 +101,7 @@ std::optional<std::string> HistoryChecker::find_uncollected_key(bool is_expired)
   const ObjectSet current_objects = list_readable_objects(get_last_lsn());
   const auto listing =
       run_to_completion(bucket_.objects.list_objects(std::string(kObjectPrefix), "", {}));
-  for (const auto& [key, size] : listing.value()) {
+  for (const auto& [key, size, entity_tag] : listing.value()) {
     const ObjectId object = parse_object_key(key).value();
     if (is_expired ? !current_objects.contains(object) : purged_objects_.contains(object))
       return key;
