@@ -43,7 +43,7 @@ void add_reincarnate_command(CLI::App& program) {
                   "Continue an incomplete database with the loss that the refusal names")
       ->type_name("LSN[:CHECKSUM]");
   add_size_option(reincarnate, "--max-verified-size", options->reincarnation.max_verified_size,
-                  "In a larger database, objects above 1 MiB are checked only by size");
+                  "In a larger database, most blocks and indexes are checked only by size");
   set_action(reincarnate, [options] { return run_reincarnation(*options); });
 }
 

@@ -287,7 +287,8 @@ class Reincarnation {
 
  private:
   Task<Result<VerificationReport>> find_losses(const AuditedLog& log) {
-    return find_missing_objects(reader_, writer_, log, options_.max_verified_size);
+    return find_missing_objects(reader_, writer_, log, options_.max_verified_size,
+                                options_.listing_delay);
   }
 
   /// An absent object gives an empty entity tag.

@@ -1,6 +1,7 @@
 #include "maintenance/stored_log.h"
 
 #include <algorithm>
+#include <array>
 
 #include "log/database_identity.h"
 #include "log/log_audit.h"
@@ -62,6 +63,12 @@ Duration get_renewal_timeout(const AuditedLog& log) {
 }
 
 }  // namespace
+
+bool is_store_failure(const Error& error) {
+  using enum ErrorCode;
+  return std::ranges::contains(std::array{kThrottled, kTimeout, kUnavailable, kAccessDenied},
+                               error.code);
+}
 
 bool may_be_open(const LogState& state, TransactionId transaction) {
   if (state.epochs.empty() || transaction.epoch != state.get_epoch()) return false;

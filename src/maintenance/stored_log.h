@@ -23,6 +23,9 @@ struct AuditedLog {
 /// Whether `transaction` belongs to the last epoch of `state`, and can have been open at its end.
 bool may_be_open(const LogState& state, TransactionId transaction);
 
+/// Whether `error` says nothing about the object that was read.
+bool is_store_failure(const Error& error);
+
 /// Repeats `start_task` after kCorruptData, which one response that was damaged in transit causes.
 template <typename StartTask>
 auto retry_after_corruption(StartTask start_task) -> decltype(start_task()) {

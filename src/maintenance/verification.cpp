@@ -1,80 +1,65 @@
 #include "maintenance/verification.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 
-#include "block_storage/manifest.h"
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
 #include "history/history_inventory.h"
+#include "maintenance/object_walk.h"
+#include "maintenance/verification_state.h"
 #include "object_store/store_checks.h"
-#include "object_store/transfer_time.h"
 
 namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 32;
 constexpr int kMaxRoundCount = 10;
+/// A round over more objects outlasts the retention, so the next one visits only what has changed.
+/// The totals then include objects that only an earlier round's log references.
+constexpr std::size_t kMaxRevisitedCount = 100'000;
 
-/// Up to this size, reading a whole object costs about as much as reading its last byte.
-constexpr std::uint64_t kMaxFullReadSize = 1 << 20;
-
-/// The children of each object that was read, or why it is missing or damaged.
-using ObjectResults = absl::flat_hash_map<ObjectId, Result<std::vector<ObjectReference>>>;
-
-RequestOptions make_options(std::uint64_t size = 0) {
-  return {RequestClass::kCollection, make_transfer_deadline(std::chrono::minutes(1), size)};
-}
-
-Task<Result<std::vector<ListedObject>>> list_database(ObjectWriter& lister) {
-  return lister.list_objects("", "", make_options());
-}
-
-/// Whether `error` says nothing about the object that was read.
-bool is_store_failure(const Error& error) {
-  using enum ErrorCode;
-  return std::ranges::contains(std::array{kThrottled, kTimeout, kUnavailable, kAccessDenied},
-                               error.code);
-}
-
+/// Makes the report for one state of the log.
 class Verifier {
  public:
-  /// `listing` covers the whole database. Without `reads_listed_data`, only the last byte of a
-  /// large, listed block or index is read. The objects in `results` are not read again.
-  Verifier(ObjectReader& reader, const AuditedLog& log, const std::vector<ListedObject>& listing,
-           bool reads_listed_data, ObjectResults& results)
+  /// `walk` uses `reader` and `objects`.
+  Verifier(BulkReader& reader, ObjectTable& objects, ObjectWalk& walk, const AuditedLog& log)
       : report{log.state.lsn, log.state.tables.size()},
         reader_(reader),
-        state_(log.state),
-        listing_(listing),
-        reads_listed_data_(reads_listed_data),
-        results_(results) {
+        objects_(objects),
+        walk_(walk),
+        state_(log.state) {
     if (log.problem) report.problems.push_back(*log.problem);
   }
 
-  /// Visits the object graph level by level.
   Task<Status> verify_tables() {
-    for (const auto& [id, entry] : state_.tables) {
-      next_level_.emplace_back(id, entry.version);
-      report.intact_row_counts[id] = 0;
+    std::vector<ObjectReference> versions;
+    for (const auto& [table, entry] : state_.tables) {
+      versions.push_back(entry.version);
+      // Nobody can log in without the users, so their blocks are among those that are always read.
+      if (entry.name.schema == "fenceline")
+        CO_RETURN_IF_ERROR(co_await walk_.check_trees({&entry.version, 1}));
     }
-    while (!next_level_.empty()) {
-      const auto level = std::exchange(next_level_, {});
-      const auto start_check = [&](std::size_t index) {
-        return verify_object(level[index].first, level[index].second);
-      };
-      CO_RETURN_IF_ERROR(co_await run_concurrently(level.size(), kMaxConcurrentReads, start_check));
+    CO_ASSIGN_OR_RETURN(const auto trees, co_await walk_.check_trees(versions));
+    for (const auto& [table, tree] : std::views::zip(state_.tables | std::views::keys, trees)) {
+      report.intact_row_counts[table] = tree.intact_row_count;
+      for (const ObjectId& object : tree.damaged_objects) {
+        if (add_problem(object) == ErrorCode::kUnsupportedFormatVersion) continue;
+        report.damaged_tables.insert(table);
+        report.damaged_objects.emplace(object, table);
+        if (object.kind < ObjectKind::kManifest) report.lost_tables.insert(table);
+      }
     }
+    report.object_count = walk_.get_totals().object_count;
+    report.byte_count = walk_.get_totals().byte_count;
     co_return Status();
   }
 
   /// Follows `verify_tables`. An object counts for the newest version that references it.
   Task<Status> verify_history() {
-    const ObjectLoader load_object = make_store_loader(reader_);
+    const ObjectLoader load_object = make_store_loader(reader_.get_reader());
     const auto load_with_retries = [&](ObjectReference object) {
       return retry_after_corruption(std::bind_front(load_object, object));
     };
@@ -84,30 +69,24 @@ class Verifier {
         std::make_shared<HistoryState>(state_.history));
     CO_ASSIGN_OR_RETURN(HistoryInventory inventory, co_await list_history_objects(history));
     unlinked_objects_ = std::move(inventory.unlinked_objects);
-    // By kind, so that each object follows all its parents.
-    std::map<ObjectKind, std::map<ObjectId, std::pair<Lsn, ObjectReference>>> pending;
-    const auto add_object = [&](Lsn lsn, const ObjectReference& object) {
-      if (referenced_.contains(object.id)) return;
-      const ObjectKind kind =
-          has_child_objects(object.id.kind) ? object.id.kind : ObjectKind::kHistory;
-      auto& entry = pending[kind][object.id];
-      entry = {std::max(entry.first, lsn), object};
-    };
-    for (const auto& [lsn, object] : inventory.former_versions) add_object(lsn, object);
+    auto roots = std::move(inventory.former_versions);
     for (const auto& [lsn, object] : inventory.segment_objects) {
-      lsn > state_.history.horizon_lsn ? add_object(lsn, object)
+      lsn > state_.history.horizon_lsn ? roots.push_back({lsn, object})
                                        : unlinked_objects_.push_back({object});
     }
-    while (!pending.empty()) {
-      const auto level =
-          pending.begin()->second | std::views::values | std::ranges::to<std::vector>();
-      pending.erase(pending.begin());
-      const auto verify_entry = [&](std::size_t index) {
-        return verify_former_object(level[index].first, level[index].second, add_object);
-      };
-      CO_RETURN_IF_ERROR(
-          co_await run_concurrently(level.size(), kMaxConcurrentReads, verify_entry));
+    const auto root_objects = roots | std::views::values | std::ranges::to<std::vector>();
+    CO_ASSIGN_OR_RETURN(const auto trees, co_await walk_.check_trees(root_objects));
+    const std::set<ObjectId> current_objects = reported_objects_;
+    for (const auto& [lsn, tree] : std::views::zip(roots | std::views::keys, trees)) {
+      for (const ObjectId& object : tree.damaged_objects) {
+        if (current_objects.contains(object)) continue;
+        add_problem(object);
+        report.intact_history_lsn = std::max(report.intact_history_lsn.value_or(lsn), lsn);
+      }
     }
+    report.history_object_count = walk_.get_totals().object_count - report.object_count;
+    report.history_byte_count = walk_.get_totals().byte_count - report.byte_count;
+    report.unverified_count = walk_.get_totals().unverified_count;
     co_return Status();
   }
 
@@ -126,79 +105,67 @@ class Verifier {
       abandoned_.insert({Epoch{batch.abandoned_epoch()}, batch.abandoned_sequence()});
       for (const proto::Garbage& garbage : batch.objects()) {
         CO_ASSIGN_OR_RETURN(const ObjectReference object, decode_reference(garbage.object()));
-        garbage_.insert(object.id);
+        objects_.get_entry(object.id).is_garbage = true;
         if (garbage.is_recursive()) roots.push_back(object);
       }
     }
     for (const Garbage& unlinked : unlinked_objects_) {
-      if (referenced_.contains(unlinked.object.id)) continue;
-      garbage_.insert(unlinked.object.id);
+      ObjectTable::Entry& entry = objects_.get_entry(unlinked.object.id);
+      if (entry.is_referenced) continue;
+      entry.is_garbage = true;
       if (unlinked.is_recursive) roots.push_back(unlinked.object);
     }
-    const auto start_tree = [&](std::size_t index) { return add_garbage_tree(roots[index]); };
-    co_return co_await run_concurrently(roots.size(), kMaxConcurrentReads, start_tree);
+    co_return co_await walk_.mark_garbage(roots);
   }
 
-  Task<Status> classify_keys(bool has_running_primary) {
+  /// Classifies the listed objects that are not referenced, and `probes`.
+  Task<Status> classify_keys(const std::vector<ListedObject>& probes, bool has_running_primary) {
+    // The missing part of a table can reference any object.
+    if (has_unknown_references_) co_return Status();
     std::vector<std::string> unknown_keys;
-    for (const auto& [key, size] : listing_) {
-      const std::optional<ObjectId> id = parse_object_key(key);
-      if (id && referenced_.contains(*id)) continue;
-      if (id && (garbage_.contains(*id) || abandoned_.contains(id->transaction))) {
+    objects_.visit_entries([&](const ObjectId& id, const ObjectTable::Entry& entry) {
+      if (!entry.is_listed || entry.is_referenced) return;
+      if (entry.is_garbage || abandoned_.contains(id.transaction)) {
         ++report.garbage_count;
-      } else if (id && has_running_primary && may_be_open(state_, id->transaction)) {
+      } else if (has_running_primary && may_be_open(state_, id.transaction)) {
         ++report.uncommitted_count;
-      } else if (id || is_probe_key(key)) {
-        unknown_keys.push_back(key);
+      } else {
+        unknown_keys.push_back(format_object_key(id));
       }
+    });
+    for (const ListedObject& probe : probes) {
+      if (is_probe_key(probe.key)) unknown_keys.push_back(probe.key);
     }
-    const auto start_check = [&](std::size_t index) { return add_orphan(unknown_keys[index]); };
+    const auto start_check = [&](std::size_t index) {
+      return add_orphan(std::move(unknown_keys[index]));
+    };
     CO_RETURN_IF_ERROR(
         co_await run_concurrently(unknown_keys.size(), kMaxConcurrentReads, start_check));
     std::ranges::sort(report.orphan_keys);
     co_return Status();
   }
 
-  /// Whether a read after that of the log found an object absent, which may have been collected.
-  bool has_unconfirmed_loss() const { return has_unconfirmed_loss_; }
-  /// Whether an object that references others is unreadable.
-  bool has_unknown_references() const { return has_unknown_references_; }
+  Task<Status> verify_references() {
+    CO_RETURN_IF_ERROR(co_await verify_fences());
+    CO_RETURN_IF_ERROR(co_await verify_tables());
+    co_return co_await verify_history();
+  }
 
-  /// Whether `verify_tables` fills `report.intact_row_counts`.
-  bool counts_rows = false;
   VerificationReport report;
 
  private:
-  Task<Status> verify_former_object(
-      Lsn lsn, ObjectReference object,
-      absl::FunctionRef<void(Lsn, const ObjectReference&)> add_child) {
-    ++report.history_object_count;
-    report.history_byte_count += object.size;
-    CO_ASSIGN_OR_RETURN(const ObjectResult children, co_await check_object(object));
-    if (children.objects) {
-      for (const ObjectReference& child : *children.objects) add_child(lsn, child);
-    } else {
-      report.intact_history_lsn = std::max(report.intact_history_lsn.value_or(lsn), lsn);
-    }
-    co_return Status();
-  }
-
-  struct ObjectResult {
-    /// Its children, or why it is missing or damaged.
-    Result<std::vector<ObjectReference>> objects;
-  };
-
-  Task<Result<bool>> check_existence(std::string key) {
-    const ByteRange first_byte{0, 1};
-    const auto bytes = co_await reader_.read_range(std::move(key), first_byte, make_options());
-    if (bytes || bytes.error().code == ErrorCode::kOutOfRange) co_return true;
-    if (bytes.error().code == ErrorCode::kNotFound) co_return false;
-    co_return std::unexpected(bytes.error());
+  /// Reports the missing or damaged `object` once. Returns the code of its error.
+  ErrorCode add_problem(const ObjectId& object) {
+    const Error& error = walk_.get_errors().at(object);
+    if (reported_objects_.insert(object).second) report.problems.push_back(error.message);
+    has_unknown_references_ |= has_child_objects(object.kind);
+    return error.code;
   }
 
   Task<Result<proto::LogSlot>> read_slot(std::string key) {
+    const RequestOptions options{RequestClass::kCollection, make_deadline(std::chrono::minutes(1))};
     CO_ASSIGN_OR_RETURN(const ObjectContent content,
-                        co_await reader_.read_object(key, make_options()));
+                        co_await reader_.get_reader().read_object(key, options));
     co_return decode_log_object<proto::LogSlot>(content.bytes);
   }
 
@@ -217,140 +184,71 @@ class Verifier {
   }
 
   Task<Status> add_orphan(std::string key) {
-    CO_ASSIGN_OR_RETURN(const bool exists, co_await check_existence(key));
+    CO_ASSIGN_OR_RETURN(const bool exists, co_await reader_.check_existence(key));
     if (exists) report.orphan_keys.push_back(std::move(key));
     co_return Status();
   }
 
-  std::optional<std::uint64_t> find_listed_size(const std::string& key) const {
-    const auto listed = std::ranges::lower_bound(listing_, key, {}, &ListedObject::key);
-    if (listed == listing_.end() || listed->key != key) return std::nullopt;
-    return listed->size;
-  }
-
-  Task<Result<std::vector<ObjectReference>>> read_and_decode(ObjectReference object) {
-    CO_ASSIGN_OR_RETURN(
-        const ObjectContent content,
-        co_await reader_.read_object(format_object_key(object.id), make_options(object.size)));
-    if (!counts_rows) co_return list_child_objects(object, content.bytes.get_view());
-    const auto record_row_counts = [this](const Manifest& manifest) {
-      for (const ManifestBlock& stored : manifest.blocks) record_file_row_counts(stored);
-    };
-    co_return list_child_objects(object, content.bytes.get_view(), record_row_counts);
-  }
-
-  void record_file_row_counts(const ManifestBlock& stored) {
-    if (stored.block.sliced_files.empty()) {
-      block_row_counts_[stored.block.object.id] = stored.row_count;
-    } else if (const Result<Block> block = decompress_block(stored)) {
-      for (const RowGroup& group : block->row_groups)
-        block_row_counts_[group.extent.object] += group.row_count;
-    }
-  }
-
-  void count_intact_rows(TableId table, ObjectId object) {
-    if (const auto block = block_row_counts_.find(object); block != block_row_counts_.end())
-      report.intact_row_counts[table] += block->second;
-  }
-
-  /// Records `object` as referenced, and its problem if it has one. Errors: those of the store.
-  Task<Result<ObjectResult>> check_object(ObjectReference object) {
-    // Clones share objects.
-    const bool is_first_reference = referenced_.insert(object.id).second;
-    const std::string key = format_object_key(object.id);
-    const bool is_data =
-        object.id.kind == ObjectKind::kBlock || object.id.kind == ObjectKind::kIndex;
-    if (is_data && !reads_listed_data_ && object.size > kMaxFullReadSize &&
-        find_listed_size(key) == object.size) {
-      // A listing can include deleted objects. After any error, the full read decides.
-      const ByteRange last_byte{object.size - 1, 1};
-      const auto bytes = co_await reader_.read_range(key, last_byte, make_options());
-      if (bytes) {
-        report.unverified_count += is_first_reference ? 1 : 0;
-        co_return ObjectResult();
-      }
-    }
-    if (!results_.contains(object.id)) {
-      const auto start_read = [&] { return read_and_decode(object); };
-      auto result = co_await retry_after_corruption(start_read);
-      if (!result && is_store_failure(result.error())) co_return std::unexpected(result.error());
-      has_unconfirmed_loss_ |= !result && result.error().code == ErrorCode::kNotFound;
-      results_.emplace(object.id, std::move(result));
-    }
-    const auto& children = results_.at(object.id);
-    if (!children && is_first_reference) report.problems.push_back(children.error().message);
-    has_unknown_references_ |= !children && !is_data;
-    co_return ObjectResult{children};
-  }
-
-  Task<Status> verify_object(TableId table, ObjectReference object) {
-    if (!referenced_.contains(object.id)) {
-      ++report.object_count;
-      report.byte_count += object.size;
-    }
-    CO_ASSIGN_OR_RETURN(const ObjectResult result, co_await check_object(object));
-    const auto& children = result.objects;
-    if (children) {
-      count_intact_rows(table, object.id);
-      for (const ObjectReference& child : *children) next_level_.emplace_back(table, child);
-      co_return Status();
-    }
-    if (children.error().code == ErrorCode::kUnsupportedFormatVersion) co_return Status();
-    report.damaged_tables.insert(table);
-    report.damaged_objects.emplace(object.id, table);
-    if (object.id.kind < ObjectKind::kManifest) report.lost_tables.insert(table);
-    co_return Status();
-  }
-
-  Task<Status> add_garbage_tree(ObjectReference object) {
-    garbage_.insert(object.id);
-    const auto start_read = [&] { return read_child_objects(reader_, object, make_options()); };
-    const auto children = co_await retry_after_corruption(start_read);
-    // No table needs garbage, and the children of a lost object are reported as orphans.
-    if (!children && (children.error().code == ErrorCode::kNotFound ||
-                      children.error().code == ErrorCode::kCorruptData))
-      co_return Status();
-    if (!children) co_return std::unexpected(children.error());
-    for (const ObjectReference& child : *children)
-      CO_RETURN_IF_ERROR(co_await add_garbage_tree(child));
-    co_return Status();
-  }
-
-  ObjectReader& reader_;
+  BulkReader& reader_;
+  ObjectTable& objects_;
+  ObjectWalk& walk_;
   const LogState& state_;
-  const std::vector<ListedObject>& listing_;
-  bool reads_listed_data_;
-  ObjectResults& results_;
-  bool has_unconfirmed_loss_ = false;
   bool has_unknown_references_ = false;
-  std::vector<std::pair<TableId, ObjectReference>> next_level_;
-  absl::flat_hash_map<ObjectId, std::uint64_t> block_row_counts_;
-  absl::flat_hash_set<ObjectId> referenced_;
+  std::set<ObjectId> reported_objects_;
   std::vector<Garbage> unlinked_objects_;
-  absl::flat_hash_set<ObjectId> garbage_;
   absl::flat_hash_set<TransactionId> abandoned_;
 };
 
-}  // namespace
+/// Removes from `state` each table that `table_names` lacks.
+Status select_tables(const std::vector<std::string>& table_names, LogState& state) {
+  decltype(state.tables) selected_tables;
+  for (const std::string& table_name : table_names) {
+    const auto table = std::ranges::find_if(state.tables, [&](const auto& entry) {
+      const QualifiedName& name = entry.second.name;
+      return table_name == name.schema + "." + name.name ||
+             (table_name == name.name && name.schema == kDefaultSchema);
+    });
+    if (table == state.tables.end())
+      return make_error(ErrorCode::kUndefinedTable, "--table={:?} does not exist", table_name);
+    selected_tables.insert(*table);
+  }
+  state.tables = std::move(selected_tables);
+  return {};
+}
 
-Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister,
-                                                 Duration listing_delay) {
-  CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader));
+std::ptrdiff_t count_absent_objects(const ObjectWalk& walk) {
+  return std::ranges::count(walk.get_errors() | std::views::values, ErrorCode::kNotFound,
+                            &Error::code);
+}
+
+Task<Result<VerificationReport>> run_rounds(ObjectReader& reader, ObjectWriter& lister,
+                                            IncarnationId incarnation,
+                                            const VerificationOptions& options,
+                                            WalkOptions walk_options) {
+  const bool covers_database = options.table_names.empty();
+  BulkReader bulk_reader(reader, lister, options.reading);
+  ObjectTable objects;
+  std::vector<ListedObject> probes;
   // Precedes the read of the log, so that the objects of later commits do not count as orphans.
-  CO_ASSIGN_OR_RETURN(const auto objects, co_await list_database(lister));
-  ObjectResults results;
+  if (covers_database) {
+    CO_ASSIGN_OR_RETURN(probes, co_await list_after_delay(lister, std::string(kProbePrefix), {}));
+    CO_ASSIGN_OR_RETURN(objects, co_await bulk_reader.list_objects());
+  }
+  ObjectWalk walk(bulk_reader, objects, std::move(walk_options));
   // An absent object is lost only if the log still references it afterwards.
   for (int round = 0; round < kMaxRoundCount; ++round) {
-    CO_ASSIGN_OR_RETURN(const AuditedLog log,
-                        co_await audit_stored_log(reader, &lister, incarnation));
-    Verifier verifier(reader, log, objects, true, results);
+    if (walk.get_totals().object_count <= kMaxRevisitedCount) walk.reset_references();
+    const std::ptrdiff_t absent_count = count_absent_objects(walk);
+    CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_stored_log(reader, &lister, incarnation));
+    if (!covers_database) CO_RETURN_IF_ERROR(select_tables(options.table_names, log.state));
+    Verifier verifier(bulk_reader, objects, walk, log);
     CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
-    CO_RETURN_IF_ERROR(co_await verifier.verify_history());
-    if (verifier.has_unconfirmed_loss()) continue;
+    if (covers_database) CO_RETURN_IF_ERROR(co_await verifier.verify_history());
+    if (count_absent_objects(walk) > absent_count) continue;
     CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
-    CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
+    if (covers_database) CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
     CO_ASSIGN_OR_RETURN(const AuditedLog confirmed,
-                        co_await confirm_log_end(reader, lister, log, listing_delay));
+                        co_await confirm_log_end(reader, lister, log, options.listing_delay));
     if (confirmed.problem && confirmed.problem != log.problem)
       verifier.report.problems.push_back(*confirmed.problem);
     if (const auto message = describe_unrecorded_end(confirmed);
@@ -359,9 +257,9 @@ Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWri
     } else {
       verifier.report.unrecorded_end = message;
     }
-    // The missing part of a log or a table can reference any object.
-    if (!confirmed.problem && !verifier.has_unknown_references())
-      CO_RETURN_IF_ERROR(co_await verifier.classify_keys(confirmed.has_running_primary));
+    // The missing part of a log can reference any object.
+    if (!confirmed.problem)
+      CO_RETURN_IF_ERROR(co_await verifier.classify_keys(probes, confirmed.has_running_primary));
     co_return std::move(verifier.report);
   }
   co_return make_error(ErrorCode::kTimeout,
@@ -370,18 +268,53 @@ Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWri
                        kMaxRoundCount);
 }
 
+}  // namespace
+
+Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister,
+                                                 VerificationOptions options) {
+  CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader));
+  if (options.state_path.empty())
+    co_return co_await run_rounds(reader, lister, incarnation, options, WalkOptions());
+  const std::string database =
+      fmt::format("store={:?} incarnation={:016x}", options.store_name, incarnation);
+  CO_ASSIGN_OR_RETURN(auto state, VerificationState::open_file(options.state_path, database));
+  const WalkOptions walk_options{
+      .has_verified_children = std::bind_front(&VerificationState::contains_object, &state),
+      .record_verified_children = std::bind_front(&VerificationState::append_object, &state)};
+  auto report = co_await run_rounds(reader, lister, incarnation, options, walk_options);
+  if (report && report->problems.empty()) CO_RETURN_IF_ERROR(state.remove_file());
+  co_return report;
+}
+
 Task<Result<VerificationReport>> find_missing_objects(ObjectReader& reader, ObjectWriter& lister,
                                                       const AuditedLog& log,
-                                                      std::uint64_t max_verified_size) {
-  CO_ASSIGN_OR_RETURN(const auto objects, co_await list_database(lister));
-  ObjectResults results;
-  std::uint64_t listed_size = 0;
-  for (const auto& [key, size] : objects) listed_size += parse_object_key(key) ? size : 0;
-  Verifier verifier(reader, log, objects, listed_size <= max_verified_size, results);
-  verifier.counts_rows = true;
-  CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
-  CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
-  CO_RETURN_IF_ERROR(co_await verifier.verify_history());
+                                                      std::uint64_t max_verified_size,
+                                                      Duration listing_delay) {
+  BulkReader bulk_reader(reader, lister, {.report_progress = print_progress});
+  CO_ASSIGN_OR_RETURN(ObjectTable objects, co_await bulk_reader.list_objects(max_verified_size));
+  const bool accepts_listed_size = objects.get_listed_size() > max_verified_size;
+  if (accepts_listed_size) {
+    // An earlier listing can include deleted objects.
+    co_await sleep_for(std::max<Duration>(log.start_time + listing_delay - Clock::now(), {}));
+    CO_ASSIGN_OR_RETURN(objects, co_await bulk_reader.list_objects());
+  }
+  ObjectWalk walk(bulk_reader, objects, {.accepts_listed_size = accepts_listed_size});
+  Verifier verifier(bulk_reader, objects, walk, log);
+  CO_RETURN_IF_ERROR(co_await verifier.verify_references());
+  co_return std::move(verifier.report);
+}
+
+Task<Result<VerificationReport>> find_orphans(ObjectReader& reader, ObjectWriter& lister,
+                                              const AuditedLog& log, BulkReadOptions options) {
+  BulkReader bulk_reader(reader, lister, std::move(options));
+  CO_ASSIGN_OR_RETURN(ObjectTable objects, co_await bulk_reader.list_objects());
+  ObjectWalk walk(bulk_reader, objects, {.accepts_listed_size = true});
+  Verifier verifier(bulk_reader, objects, walk, log);
+  CO_RETURN_IF_ERROR(co_await verifier.verify_references());
+  CO_RETURN_IF_ERROR(co_await verifier.find_garbage());
+  const std::vector<ListedObject> no_probes;
+  if (!log.problem)
+    CO_RETURN_IF_ERROR(co_await verifier.classify_keys(no_probes, /*has_running_primary=*/false));
   co_return std::move(verifier.report);
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "maintenance/bulk_reader.h"
 #include "maintenance/stored_log.h"
 
 namespace fenceline {
@@ -43,15 +45,34 @@ struct VerificationReport {
   std::vector<std::string> orphan_keys;
 };
 
+struct VerificationOptions {
+  Duration listing_delay = kDefaultListingDelay;
+  /// `TABLE` or `SCHEMA.TABLE`. If there is any, only the current versions of these tables are
+  /// verified, and the bucket's other objects are not classified.
+  std::vector<std::string> table_names;
+  /// Optional. See `VerificationState`. It is removed once a verification has found no problem.
+  std::filesystem::path state_path;
+  /// Identifies the bucket in that file, because a copy has the same incarnation.
+  std::string store_name;
+  BulkReadOptions reading;
+};
+
 /// Reads every object that the end of the log references. Uses `lister` only to list.
 Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister,
-                                                 Duration listing_delay);
+                                                 VerificationOptions options);
 
 /// Like `verify_database` for `log`, but looks for neither garbage nor orphans. If the listed
-/// objects exceed `max_verified_size` bytes, it checks only the size of blocks and indexes above 1
-/// MiB.
+/// objects exceed `max_verified_size` bytes, it reads the metadata, and checks most blocks and
+/// indexes only by their size in a listing that begins `listing_delay` after the audit of `log`.
 Task<Result<VerificationReport>> find_missing_objects(ObjectReader& reader, ObjectWriter& lister,
                                                       const AuditedLog& log,
-                                                      std::uint64_t max_verified_size);
+                                                      std::uint64_t max_verified_size,
+                                                      Duration listing_delay);
+
+/// Like `find_missing_objects` with no `max_verified_size` or delay, and classifies the other
+/// objects as `verify_database` does without a primary. No object may be written after `log` is
+/// read.
+Task<Result<VerificationReport>> find_orphans(ObjectReader& reader, ObjectWriter& lister,
+                                              const AuditedLog& log, BulkReadOptions options);
 
 }  // namespace fenceline

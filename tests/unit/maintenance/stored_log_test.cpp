@@ -32,7 +32,7 @@ class StoredLogTest : public testing::Test {
   }
 
   VerificationReport run_verification() {
-    return expect_ok(run_to_completion(verify_database(store_, store_, Duration())));
+    return expect_ok(run_to_completion(verify_database(store_, store_, {.listing_delay = {}})));
   }
 
   MemoryObjectStore store_;
