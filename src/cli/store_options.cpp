@@ -9,16 +9,20 @@
 
 namespace fenceline {
 
-void add_store_options(CLI::App& command, S3Options& options) {
-  command.add_option("--store", options.store_url, "The database: s3://BUCKET/PREFIX")
-      ->required()
-      ->envname("FENCELINE_STORE");
+void add_endpoint_options(CLI::App& command, S3Options& options) {
   command.add_option("--endpoint", options.endpoint, "URL of the store, unless it is Amazon S3")
       ->envname("FENCELINE_ENDPOINT");
   command
       .add_flag("--allow-plaintext-store", options.allows_plaintext,
                 "Accept an http:// endpoint beyond loopback")
       ->envname("FENCELINE_ALLOW_PLAINTEXT_STORE");
+}
+
+void add_store_options(CLI::App& command, S3Options& options) {
+  command.add_option("--store", options.store_url, "The database: s3://BUCKET/PREFIX")
+      ->required()
+      ->envname("FENCELINE_STORE");
+  add_endpoint_options(command, options);
   command
       .add_option("--store-encryption", options.encryption,
                   "The server-side encryption that each write requests, instead of the bucket's")
@@ -43,7 +47,10 @@ Result<std::unique_ptr<ObjectStore>> open_store(const S3Options& options) {
   // The standard output is the command's report.
   spdlog::set_level(spdlog::level::warn);
   ASSIGN_OR_RETURN(StoreCredentials credentials, load_store_credentials());
-  return create_s3_store(options, std::move(credentials), nullptr);
+  S3Options threaded_options = options;
+  // One thread decrypts about 1 GB/s.
+  threaded_options.thread_count = 5;
+  return create_s3_store(threaded_options, std::move(credentials), nullptr);
 }
 
 }  // namespace fenceline

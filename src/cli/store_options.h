@@ -6,6 +6,9 @@
 
 namespace fenceline {
 
+/// Adds the options that say where a store is. Call `apply_environment` before their use.
+void add_endpoint_options(CLI::App& command, S3Options& options);
+
 /// Adds --store, and the options that say how to reach it. Parsing ends with `apply_environment`.
 void add_store_options(CLI::App& command, S3Options& options);
 

@@ -3,6 +3,10 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "cli/store_options.h"
+#include "cli/unit_options.h"
+#include "maintenance/stored_log.h"
+#include "object_store/store_endpoint.h"
 #include "schema/time_zone.h"
 #include "transfer/table_export.h"
 #include "transfer/table_import.h"
@@ -84,17 +88,41 @@ void add_csv_options(CLI::App& command, ImportOptions& options) {
                    "Load rows that look like totals of other rows");
 }
 
+void add_object_options(CLI::App& command, ImportRequest& request, S3Options& store) {
+  command.option_defaults()->group("Options for s3:// URLs");
+  add_endpoint_options(command, store);
+  request.objects.listing_delay = kDefaultListingDelay;
+  add_listing_delay_option(command, request.objects.listing_delay);
+  command.add_option("--jobs", request.job_count, "The most batches that load at a time")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  add_size_option(command, "--batch-size", request.max_batch_size,
+                  "The most bytes of files in one transaction, unless it has one file");
+}
+
+Result<std::unique_ptr<ObjectStore>> open_bucket(const std::shared_ptr<S3Options>& store,
+                                                 const std::string& url) {
+  ASSIGN_OR_RETURN(S3Options options, apply_environment(*store));
+  options.store_url = url;
+  return open_store(options);
+}
+
 void add_import_command(CLI::App& program) {
   CLI::App& command =
-      *program.add_subcommand("import", "Load CSV and Parquet files in one transaction");
+      *program.add_subcommand("import", "Load CSV and Parquet files, local or in S3");
   const auto request = std::make_shared<ImportRequest>();
   add_table_options(command, request->dsn, request->table);
   command
       .add_option("files", request->paths,
-                  "CSV or Parquet, plain or with gzip or zstd: files, pipes, directories, or - for "
-                  "standard input")
+                  "CSV or Parquet, plain or with gzip or zstd: files, pipes, directories, - for "
+                  "standard input, or s3://BUCKET/KEY")
       ->required()
-      ->check(CLI::ExistingPath | CLI::IsMember({"-"}));
+      ->check(CLI::ExistingPath | CLI::IsMember({"-"}) |
+              CLI::Validator(
+                  [](const std::string& path) {
+                    return is_object_url(path) ? "" : path + " is no s3:// URL";
+                  },
+                  "URL"));
   command.add_option("--partition", request->partition, "Replace the rows of this partition")
       ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   command
@@ -119,6 +147,9 @@ void add_import_command(CLI::App& program) {
                     {{"gregorian", Calendar::kGregorian}, {"hybrid", Calendar::kHybrid}},
                     "Calendar of Spark's or Hive's Parquet files that record none");
   add_csv_options(command, request->options);
+  const auto store = std::make_shared<S3Options>();
+  add_object_options(command, *request, *store);
+  request->objects.open_bucket = std::bind_front(open_bucket, store);
   set_action(command, [request] {
     return import_files(*request).transform([&](const ImportSummary& summary) {
       std::string text =
@@ -127,6 +158,9 @@ void add_import_command(CLI::App& program) {
         text += fmt::format("partition {} had {} rows and now has {}\n", request->partition,
                             summary.replaced_row_count, summary.row_count);
       }
+      if (summary.skipped_file_count > 0)
+        text +=
+            fmt::format("skipped {} files that were imported before\n", summary.skipped_file_count);
       print_summary(text);
     });
   });

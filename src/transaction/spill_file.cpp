@@ -7,6 +7,7 @@
 
 #include "common/byte_order.h"
 #include "common/checksum.h"
+#include "common/compression.h"
 #include "common/cryptography.h"
 
 namespace fenceline {
@@ -14,6 +15,10 @@ namespace {
 
 /// File systems free only whole pages.
 constexpr std::size_t kPageSize = 4096;
+
+std::size_t round_to_pages(std::size_t size) {
+  return (size + kPageSize - 1) / kPageSize * kPageSize;
+}
 
 void visit_arrays(auto& column, auto function) {
   function(column.integers);
@@ -74,24 +79,26 @@ std::unexpected<Error> SpillFile::make_write_error(int error_number) const {
 
 Result<SpilledChunk> SpillFile::write_chunk(std::span<const ColumnVector> columns) {
   const std::string bytes = encode_columns(columns);
-  const std::size_t page_count = (bytes.size() + kPageSize - 1) / kPageSize;
-  const SpilledChunk chunk{size_.fetch_add(page_count * kPageSize), bytes.size(),
-                           compute_checksum(bytes)};
+  const std::string frame = compress_bytes(bytes);
+  const SpilledChunk chunk{size_.fetch_add(round_to_pages(frame.size())), bytes.size(),
+                           compute_checksum(frame), frame.size()};
   // A write that fills the disk is short, and sets no error number.
   errno = ENOSPC;
-  if (!file_.write(chunk.offset, {}, bytes)) return make_write_error(errno);
+  if (!file_.write(chunk.offset, {}, frame)) return make_write_error(errno);
   return chunk;
 }
 
 Result<std::vector<ColumnVector>> SpillFile::take_chunk(const SpilledChunk& chunk) const {
-  const std::optional<std::string> bytes = file_.read(chunk.offset, chunk.size);
-  if (!bytes || compute_checksum(*bytes) != chunk.checksum) {
+  const std::optional<std::string> frame = file_.read(chunk.offset, chunk.frame_size);
+  const bool is_intact = frame && compute_checksum(*frame) == chunk.checksum;
+  const auto bytes = is_intact ? decompress_bytes(*frame, chunk.size) : std::nullopt;
+  if (!bytes) {
     return make_error(
         ErrorCode::kIoError,
         "a spill file in \"{}\" is unreadable or damaged at offset={}; check the disk", directory_,
         chunk.offset);
   }
-  file_.release_range(chunk.offset, chunk.size);
+  file_.release_range(chunk.offset, round_to_pages(chunk.frame_size));
   return decode_columns(*bytes);
 }
 

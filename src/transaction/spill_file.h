@@ -13,8 +13,11 @@ namespace fenceline {
 
 struct SpilledChunk {
   std::uint64_t offset = 0;
+  /// Before compression.
   std::size_t size = 0;
+  /// These two are of the stored Zstandard frame.
   Checksum checksum;
+  std::size_t frame_size = 0;
 };
 
 /// Holds chunks of rows on disk. The file has no name, so the kernel frees it when it is closed,

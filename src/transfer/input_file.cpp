@@ -1,6 +1,7 @@
 #include "transfer/input_file.h"
 
 #include <arrow/io/compressed.h>
+#include <arrow/io/file.h>
 #include <arrow/util/compression.h>
 #include <fcntl.h>
 #include <unistd.h>
@@ -20,27 +21,12 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kBufferSize = 1 << 20;
 
-/// Hive, Spark and Arrow treat these as metadata: `_SUCCESS`, `_temporary`, `.part-0.crc`.
-/// A directory such as `_day=1` has data. A `.partial` file is an unfinished export.
-bool is_auxiliary_entry(const fs::directory_entry& entry) {
-  const std::string name = entry.path().filename();
-  if (entry.is_directory() && name.contains('=')) return name.starts_with('.');
-  return name.starts_with('.') || name.starts_with('_') || name.ends_with(".partial");
-}
-
-/// Whether `file` is a directory marker, or the output of a Hive or Spark task without rows. Any
-/// other empty file may result from a failed export.
-bool is_empty_placeholder(const fs::directory_entry& file) {
-  return file.file_size() == 0 &&
-         (!file.path().has_extension() || file.path().filename().string().starts_with("part-"));
-}
-
 void list_data_files(const fs::path& directory, std::vector<fs::path>& paths) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (is_auxiliary_entry(entry)) continue;
+    if (is_auxiliary_name(entry.path().filename().native(), entry.is_directory())) continue;
     if (entry.is_directory()) {
       list_data_files(entry.path(), paths);
-    } else if (!is_empty_placeholder(entry)) {
+    } else if (!is_empty_placeholder(entry.path(), entry.file_size())) {
       paths.push_back(entry.path());
     }
   }
@@ -56,15 +42,19 @@ Result<std::vector<fs::path>> expand_directory(const fs::path& path) {
   return paths;
 }
 
+Status append_bytes(arrow::io::OutputStream& output, std::string_view bytes) {
+  const Status status = from_arrow(output.Write(bytes));
+  if (status) return {};
+  return make_error(ErrorCode::kIoError, "cannot write a temporary copy to {}: {}; set TMPDIR",
+                    fs::temp_directory_path().string(), status.error().message);
+}
+
 /// `read_bytes` fills a buffer, and returns the number of bytes, which is 0 at the end.
 Status copy_bytes(auto read_bytes, arrow::io::OutputStream& output) {
   for (std::vector<char> buffer(kBufferSize);;) {
     ASSIGN_OR_RETURN(const std::int64_t size, read_bytes(std::span(buffer)));
     if (size == 0) return {};
-    if (const Status status = from_arrow(output.Write(buffer.data(), size)); !status) {
-      return make_error(ErrorCode::kIoError, "cannot write a temporary copy to {}: {}; set TMPDIR",
-                        fs::temp_directory_path().string(), status.error().message);
-    }
+    RETURN_IF_ERROR(append_bytes(output, std::string_view(buffer.data(), size)));
   }
 }
 
@@ -97,6 +87,22 @@ Status check_file_set(std::span<const fs::path> names) {
 
 }  // namespace
 
+bool is_auxiliary_name(std::string_view name, bool is_directory) {
+  if (is_directory && name.contains('=')) return name.starts_with('.');
+  return name.starts_with('.') || name.starts_with('_') || name.ends_with(".partial");
+}
+
+bool is_empty_placeholder(const fs::path& path, std::uintmax_t size) {
+  return size == 0 && (!path.has_extension() || path.filename().string().starts_with("part-"));
+}
+
+InputFile InputFile::open_remote(const std::string& url, std::uintmax_t size, Download download) {
+  InputFile file(url);
+  file.version_.size = size;
+  file.download_ = std::move(download);
+  return file;
+}
+
 Result<InputFile> InputFile::open(const fs::path& name) {
   InputFile source(name);
   source.content_path_ = get_source_path(name);
@@ -112,6 +118,12 @@ Result<InputFile> InputFile::open(const fs::path& name) {
 }
 
 Result<InputFile> InputFile::pin_content() const {
+  if (is_remote()) {
+    ASSIGN_OR_RETURN(InputFile copy, create_temporary(name_));
+    RETURN_IF_ERROR(download_(std::bind_front(append_bytes, std::ref(*copy.temporary_file_))));
+    copy.version_ = copy.read_version();
+    return copy;
+  }
   InputFile input = *this;
   ASSIGN_OR_RETURN(input.pinned_file_, from_arrow(arrow::io::ReadableFile::Open(content_path_)));
   input.content_path_ = get_descriptor_path(input.pinned_file_->file_descriptor());

@@ -1,12 +1,17 @@
 #pragma once
 
-#include <arrow/io/file.h>
-
 #include <filesystem>
+#include <functional>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "common/result.h"
+
+namespace arrow::io {
+class FileOutputStream;
+class ReadableFile;
+}  // namespace arrow::io
 
 namespace fenceline::transfer {
 
@@ -14,8 +19,14 @@ namespace fenceline::transfer {
 /// temporary file without a name, which the kernel deletes with the last copy of this object.
 class InputFile {
  public:
+  using ContentSink = std::function<Status(std::string_view)>;
+  /// Passes a remote file's content to the sink, in order. Thread-safe.
+  using Download = std::function<Status(const ContentSink&)>;
+
   /// Reads a pipe, or standard input for `-`, to its end.
   static Result<InputFile> open(const std::filesystem::path& name);
+  /// It has no content until `pin_content` has called `download`.
+  static InputFile open_remote(const std::string& url, std::uintmax_t size, Download download);
 
   /// Returns an input that keeps referring to the same file if another is renamed to its name.
   Result<InputFile> pin_content() const;
@@ -26,6 +37,7 @@ class InputFile {
   /// Fails for text from a pipe that ends inside a line. Applies to a result of `decompress`.
   [[nodiscard]] Status check_complete() const;
   bool is_parquet() const;
+  bool is_remote() const { return download_ != nullptr; }
 
   /// As the user named it.
   const std::filesystem::path& get_name() const { return name_; }
@@ -54,9 +66,22 @@ class InputFile {
   std::filesystem::path content_path_;
   Version version_;
   bool is_from_pipe_ = false;
+  Download download_;
   std::shared_ptr<arrow::io::ReadableFile> pinned_file_;
   std::shared_ptr<arrow::io::FileOutputStream> temporary_file_;
 };
+
+inline bool is_object_url(const std::filesystem::path& path) {
+  return path.native().starts_with("s3://");
+}
+
+/// Hive, Spark and Arrow treat these as metadata: `_SUCCESS`, `_temporary`, `.part-0.crc`.
+/// A directory such as `_day=1` has data. A `.partial` file is an unfinished export.
+bool is_auxiliary_name(std::string_view name, bool is_directory);
+
+/// Whether the file is a directory marker, or the output of a Hive or Spark task without rows. Any
+/// other empty file may result from a failed export.
+bool is_empty_placeholder(const std::filesystem::path& path, std::uintmax_t size);
 
 /// Opens `paths`, and replaces each directory with the data files below it, in the order of their
 /// names. Errors name their path.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "transfer/column_mapping.h"
+#include "transfer/input_file.h"
 #include "transfer/row_source.h"
 #include "transfer/value_conversion.h"
 
@@ -71,7 +72,9 @@ Result<std::unique_ptr<RowSource>> add_path_columns(std::unique_ptr<RowSource> f
                                                     const ImportOptions& options) {
   if (path == "-") return file;
   auto source = std::make_unique<PathColumnSource>(std::move(file));
-  for (const auto& directory : std::filesystem::absolute(path).lexically_normal().parent_path()) {
+  const auto full_path =
+      is_object_url(path) ? path : std::filesystem::absolute(path).lexically_normal();
+  for (const auto& directory : full_path.parent_path()) {
     const std::vector<std::string> parts =
         absl::StrSplit(directory.native(), absl::MaxSplits('=', 1));
     if (parts.size() != 2) continue;

@@ -7,6 +7,7 @@
 #include <fmt/ranges.h>
 #include <libpq-fe.h>
 
+#include <algorithm>
 #include <array>
 #include <ranges>
 #include <utility>
@@ -30,6 +31,14 @@ std::unexpected<Error> make_connection_error(const PGconn* connection) {
                     absl::StripAsciiWhitespace(PQerrorMessage(connection)));
 }
 
+ErrorCode classify_sqlstate(std::string_view sqlstate) {
+  if (sqlstate.starts_with("08")) return ErrorCode::kConnectionFailure;
+  constexpr auto kTransientStates =
+      std::to_array<std::string_view>({"25006", "40001", "40P01", "53200", "57P01"});
+  return std::ranges::contains(kTransientStates, sqlstate) ? ErrorCode::kSerializationFailure
+                                                           : ErrorCode::kDataException;
+}
+
 /// Takes ownership of `pointer`.
 Result<QueryResult> check_result(const PGconn* connection, PGresult* pointer) {
   QueryResult result(pointer, PQclear);
@@ -38,8 +47,7 @@ Result<QueryResult> check_result(const PGconn* connection, PGresult* pointer) {
   if (sqlstate == nullptr) return make_connection_error(connection);
   const char* detail = PQresultErrorField(pointer, PG_DIAG_MESSAGE_DETAIL);
   return std::unexpected(
-      Error{std::string_view(sqlstate).starts_with("08") ? ErrorCode::kConnectionFailure
-                                                         : ErrorCode::kDataException,
+      Error{classify_sqlstate(sqlstate),
             fmt::format("{} (SQLSTATE {})", PQresultErrorField(pointer, PG_DIAG_MESSAGE_PRIMARY),
                         sqlstate),
             detail == nullptr ? "" : detail});
@@ -128,6 +136,23 @@ Result<std::uint64_t> SqlClient::fetch_integer(const std::string& sql) {
   if (PQntuples(result.get()) == 1 && absl::SimpleAtoi(PQgetvalue(result.get(), 0, 0), &value))
     return value;
   return make_error(ErrorCode::kDataException, "{:?} did not return one integer", sql);
+}
+
+Result<std::vector<std::vector<std::string>>> SqlClient::fetch_rows(
+    const std::string& sql, const std::vector<std::string>& parameters) {
+  const auto values =
+      parameters | std::views::transform(&std::string::c_str) | std::ranges::to<std::vector>();
+  PGconn* connection = connection_.get();
+  ASSIGN_OR_RETURN(const QueryResult result,
+                   check_result(connection, PQexecParams(connection, sql.c_str(),
+                                                         static_cast<int>(values.size()), nullptr,
+                                                         values.data(), nullptr, nullptr, 0)));
+  std::vector<std::vector<std::string>> rows(PQntuples(result.get()));
+  for (int row = 0; row < PQntuples(result.get()); ++row) {
+    for (int column = 0; column < PQnfields(result.get()); ++column)
+      rows[row].emplace_back(PQgetvalue(result.get(), row, column));
+  }
+  return rows;
 }
 
 Status SqlClient::commit() {

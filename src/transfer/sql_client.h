@@ -30,7 +30,8 @@ std::string quote_identifier(std::string_view name);
 std::string quote_table_name(std::string_view name);
 
 /// A blocking libpq connection. Destroying it rolls back the open transaction. After an error it
-/// may only be destroyed.
+/// may only be destroyed. Errors: kConnectionFailure; kSerializationFailure if the server's error
+/// says that a retry on the primary may succeed; kDataException for its other errors.
 class SqlClient {
  public:
   /// libpq's environment variables supply what `dsn` omits.
@@ -39,6 +40,9 @@ class SqlClient {
   [[nodiscard]] Status execute(const std::string& sql);
   /// `sql` returns one row with one non-negative integer.
   Result<std::uint64_t> fetch_integer(const std::string& sql);
+  /// Returns the rows of `sql` as text. `parameters` are its `$1`, `$2` and so on.
+  Result<std::vector<std::vector<std::string>>> fetch_rows(
+      const std::string& sql, const std::vector<std::string>& parameters);
   /// A termination signal during the commit reports that the outcome is unknown. After a successful
   /// commit the process ignores such signals, so that its exit status is the outcome.
   /// Errors: kCommitOutcomeUnknown if the transaction may have committed.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace fenceline::transfer {
 namespace {
@@ -55,11 +56,16 @@ bool has_marker(const fs::path& directory, const LogMarker& marker) {
   });
 }
 
-Status check_markers(const fs::path& path) {
+Status check_name(const fs::path& path) {
   for (const NameMarker& marker : kNameMarkers) {
     if (has_matching_name(path, marker.pattern))
       return make_table_format_error(marker.format_name, path.native());
   }
+  return {};
+}
+
+Status check_markers(const fs::path& path) {
+  RETURN_IF_ERROR(check_name(path));
   if (!fs::is_directory(path)) return {};
   for (const LogMarker& marker : kLogMarkers) {
     if (has_marker(path, marker))
@@ -88,6 +94,25 @@ Status TableFormatDetector::check_target(const fs::path& path) {
        !target.empty() && checked_paths_.insert(target).second; target = target.parent_path())
     RETURN_IF_ERROR(check_markers(target));
   return {};
+}
+
+Status check_object_url(const std::string& url) {
+  for (fs::path path = url, child; !path.empty(); child = std::exchange(path, path.parent_path())) {
+    RETURN_IF_ERROR(check_name(path));
+    for (const LogMarker& marker : kLogMarkers) {
+      if (path.filename() == marker.entry_name &&
+          (marker.content_pattern == nullptr || has_matching_name(child, marker.content_pattern)))
+        return make_table_format_error(marker.format_name, path.native());
+    }
+  }
+  return {};
+}
+
+std::vector<std::string> list_log_key_prefixes() {
+  std::vector<std::string> prefixes;
+  for (const LogMarker& marker : kLogMarkers)
+    prefixes.emplace_back(marker.entry_name).append(marker.content_pattern == nullptr ? "" : "/");
+  return prefixes;
 }
 
 std::unexpected<Error> make_table_format_error(std::string_view format_name,

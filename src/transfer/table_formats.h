@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "common/result.h"
 
@@ -22,6 +23,12 @@ class TableFormatDetector {
 
   std::set<std::filesystem::path> checked_paths_;
 };
+
+/// Fails if the object `url` is a data file of such a table by its name, or belongs to its log.
+[[nodiscard]] Status check_object_url(const std::string& url);
+
+/// Returns how the keys of those logs begin, relative to a directory above the data files.
+std::vector<std::string> list_log_key_prefixes();
 
 /// `evidence` is the path or the metadata key that identifies the format.
 std::unexpected<Error> make_table_format_error(std::string_view format_name,

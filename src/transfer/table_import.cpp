@@ -1,104 +1,15 @@
 #include "transfer/table_import.h"
 
 #include <algorithm>
-#include <deque>
-#include <future>
 #include <random>
+#include <ranges>
 
-#include "transfer/input_file.h"
-#include "transfer/progress_bar.h"
-#include "transfer/row_source.h"
+#include "transfer/file_loader.h"
+#include "transfer/object_input.h"
+#include "transfer/resumable_import.h"
 
 namespace fenceline::transfer {
 namespace {
-
-/// Copies the files of a request into one table.
-class FileLoader {
- public:
-  FileLoader(const ImportRequest& request, SqlClient& client, std::string target,
-             std::vector<TableColumn> columns)
-      : request_(request),
-        client_(client),
-        target_(std::move(target)),
-        columns_(std::move(columns)) {}
-
-  Result<std::uint64_t> load_files(std::span<const InputFile> inputs) {
-    for (const InputFile& input : inputs) total_size_ += static_cast<double>(input.get_size());
-    for (const InputFile& input : inputs) {
-      if (Status status = load_file(input); !status) {
-        status.error().message.insert(0, input.get_name().string() + ": ");
-        return std::unexpected(std::move(status).error());
-      }
-    }
-    return row_count_;
-  }
-
- private:
-  Status load_file(const InputFile& input) {
-    ASSIGN_OR_RETURN(const InputFile pinned_input, input.pin_content());
-    Status status = copy_rows(pinned_input);
-    // A concurrent write is also the cause of any malformed record.
-    RETURN_IF_ERROR(pinned_input.check_unchanged());
-    return status;
-  }
-
-  Status copy_rows(const InputFile& input) {
-    const std::filesystem::path& path = input.get_name();
-    ASSIGN_OR_RETURN(const InputFile content, input.decompress());
-    RETURN_IF_ERROR(content.check_complete());
-    const auto open_source = content.is_parquet() ? open_parquet_source : open_csv_source;
-    ASSIGN_OR_RETURN(auto file,
-                     open_source(content.get_content_path(), columns_, request_.options));
-    ASSIGN_OR_RETURN(const auto source,
-                     add_path_columns(std::move(file), path, columns_, request_.options));
-    const auto size = static_cast<double>(input.get_size());
-    RETURN_IF_ERROR(client_.start_copy(target_, source->get_columns()));
-    RETURN_IF_ERROR(send_rows(*source, size));
-    loaded_size_ += size;
-    RETURN_IF_ERROR(client_.finish_copy());
-    for (const TableColumn& column : columns_) {
-      if (!std::ranges::contains(source->get_columns(), column.name, &TableColumn::name)) {
-        progress_bar_.print_line(fmt::format("{}: no column {:?}; the rows get its default",
-                                             path.string(), column.name));
-      }
-    }
-    return {};
-  }
-
-  /// One batch is read, several are encoded, and one is sent at the same time.
-  Status send_rows(RowSource& source, double file_size) {
-    constexpr std::size_t kMaxEncodingCount = 4;
-    const auto start_read = [&] {
-      return std::async(std::launch::async, &RowSource::read_rows, &source);
-    };
-    std::deque<std::future<std::string>> encodings;
-    const auto send_batches = [&](std::size_t remaining_count) -> Status {
-      for (; encodings.size() > remaining_count; encodings.pop_front())
-        RETURN_IF_ERROR(client_.send_copy_data(encodings.front().get()));
-      return {};
-    };
-    for (auto pending_read = start_read();;) {
-      ASSIGN_OR_RETURN(std::vector<ColumnVector> rows, pending_read.get());
-      if (rows.front().size() == 0) return send_batches(0);
-      row_count_ += rows.front().size();
-      progress_bar_.show_progress(row_count_,
-                                  (loaded_size_ + file_size * source.get_progress()) / total_size_);
-      pending_read = start_read();
-      encodings.push_back(
-          std::async(std::launch::async, encode_copy_rows, source.get_columns(), std::move(rows)));
-      RETURN_IF_ERROR(send_batches(kMaxEncodingCount));
-    }
-  }
-
-  const ImportRequest& request_;
-  SqlClient& client_;
-  std::string target_;
-  std::vector<TableColumn> columns_;
-  ProgressBar progress_bar_;
-  double total_size_ = 0;
-  double loaded_size_ = 0;
-  std::uint64_t row_count_ = 0;
-};
 
 /// The name is in the schema of `table`, and differs between concurrent imports.
 Result<std::string> make_staging_table_name(SqlClient& client, const std::string& table) {
@@ -134,11 +45,8 @@ Result<std::uint64_t> replace_partition(SqlClient& client, const ImportRequest& 
   return replaced_row_count;
 }
 
-}  // namespace
-
-Result<ImportSummary> import_files(const ImportRequest& request) {
-  // No lock is held while the writer of a pipe is waited for.
-  ASSIGN_OR_RETURN(const std::vector<InputFile> inputs, open_input_files(request.paths));
+Result<ImportSummary> import_in_one_transaction(const ImportRequest& request,
+                                                std::span<const InputFile> inputs) {
   ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
   const std::string table = quote_table_name(request.table);
   const bool replaces_partition = !request.partition.empty();
@@ -148,22 +56,31 @@ Result<ImportSummary> import_files(const ImportRequest& request) {
     ASSIGN_OR_RETURN(target, make_staging_table_name(client, table));
     RETURN_IF_ERROR(client.create_staging_table(target, table));
   }
-  ASSIGN_OR_RETURN(const auto columns, client.describe_table(target));
   ImportSummary summary;
+  ImportProgress progress(sum_sizes(inputs));
   ASSIGN_OR_RETURN(summary.row_count,
-                   FileLoader(request, client, target, columns).load_files(inputs));
-  // Only the first COPY locks the table, and binary values do not carry their types.
-  ASSIGN_OR_RETURN(const auto locked_columns, client.describe_table(target));
-  if (locked_columns != columns) {
-    return make_error(ErrorCode::kSerializationFailure,
-                      "the columns of {} changed during the import; retry it", table);
-  }
+                   load_files(client, target, inputs, request.options, progress));
   if (replaces_partition) {
     ASSIGN_OR_RETURN(summary.replaced_row_count,
                      replace_partition(client, request, target, summary.row_count));
   }
   RETURN_IF_ERROR(client.commit());
   return summary;
+}
+
+}  // namespace
+
+Result<ImportSummary> import_files(const ImportRequest& request) {
+  if (std::ranges::none_of(request.paths, is_object_url)) {
+    // No lock is held while the writer of a pipe is waited for.
+    ASSIGN_OR_RETURN(const std::vector<InputFile> inputs, open_input_files(request.paths));
+    return import_in_one_transaction(request, inputs);
+  }
+  ASSIGN_OR_RETURN(std::vector<ObjectInput> objects,
+                   list_object_inputs(request.paths, request.objects));
+  if (request.partition.empty()) return import_in_batches(request, std::move(objects));
+  return import_in_one_transaction(request, objects | std::views::transform(&ObjectInput::file) |
+                                                std::ranges::to<std::vector>());
 }
 
 }  // namespace fenceline::transfer

@@ -4,7 +4,8 @@ Usage: PYTHONPATH=tests python tests/benchmarks/load_benchmark.py [CASE...]
 
 A case is FORMAT:ORDER:ROWS:STREAMS, such as text:sorted:8000000:1. Each stream loads ROWS rows
 into a table of its own. FORMAT is text, csv or binary for COPY, or import-csv or import-parquet.
-ORDER is sorted or shuffled.
+ORDER is sorted or shuffled. With s3-csv and s3-parquet, one import loads a file of the bucket for
+each stream, each into a partition of its own.
 """
 
 import argparse
@@ -15,8 +16,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from support.cluster import Cluster
+from support.cluster import ENVIRONMENT, Cluster
 from support.programs import BIN_DIRECTORY, REFERENCE_BIN_DIRECTORY
+from support.store_emulator import BUCKET, create_s3_client
 
 DEFAULT_CASES = [
     *(f"{name}:sorted:4000000:1" for name in ("text", "csv", "binary")),
@@ -55,7 +57,7 @@ def run_psql(dsn, command):
 
 def run_transfer(name, dsn, *arguments):
     command = [BIN_DIRECTORY / "fenceline", name, "--dsn", dsn, *arguments]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(command, env=ENVIRONMENT, check=True, stdout=subprocess.DEVNULL)
 
 
 def write_input(dsn, path, file_format, query):
@@ -76,6 +78,24 @@ def load_input(dsn, path, file_format, table):
         run_psql(dsn, f"\\copy {table} FROM '{path}' (FORMAT {file_format})")
 
 
+def prepare_object_import(cluster, path, tables):
+    """Creates the table `staging`, whose partitions are `tables`. Returns the import's arguments."""
+    endpoint = cluster.store_status["endpoint"]
+    cluster.store.set_listing_delay(0)
+    definition = CREATE_TABLE.replace("lines (", "staging (month int, ", 1).replace(
+        "lines", "staging"
+    )
+    script = definition.replace("line_no));", "line_no, month)) PARTITION BY LIST (month);")
+    prefix = f"input-{time.time_ns()}"
+    for month, table in enumerate(tables):
+        script += f"; CREATE TABLE {table} PARTITION OF staging FOR VALUES IN ({month})"
+        key = f"{prefix}/month={month}/{path.name}"
+        create_s3_client(endpoint).put_object(Bucket=BUCKET, Key=key, Body=path.read_bytes())
+    run_psql(cluster.get_dsn(), script)
+    options = [f"--endpoint={endpoint}", f"--jobs={len(tables)}", "--listing-delay=0s"]
+    return ["--table=staging", *options, f"s3://{BUCKET}/{prefix}"]
+
+
 def get_cpu_seconds(cluster, name):
     process_id = (cluster.directory / name / "pid").read_text().split()[0]
     fields = Path(f"/proc/{process_id}/stat").read_text().split()
@@ -84,6 +104,8 @@ def get_cpu_seconds(cluster, name):
 
 def measure_case(cluster, input_directory, case):
     file_format, order, row_count, stream_count = case.split(":")
+    reads_objects = file_format.startswith("s3-")
+    file_format = file_format.replace("s3-", "import-")
     dsn = cluster.get_dsn()
     query = GENERATE_ROWS.format(row_count=row_count, order="n" if order == "sorted" else "h")
     query = " ".join(query.split())
@@ -94,19 +116,26 @@ def measure_case(cluster, input_directory, case):
         write_input(dsn, path, file_format, query)
         summary_path.write_bytes(run_psql(dsn, SUMMARIZE_ROWS.format(f"({query})")))
     tables = [f"staging_{index}" for index in range(int(stream_count))]
-    for table in tables:
-        run_psql(dsn, f"CREATE TABLE {table} (LIKE lines INCLUDING ALL)")
+    if reads_objects:
+        import_arguments = prepare_object_import(cluster, path, tables)
+    else:
+        for table in tables:
+            run_psql(dsn, f"CREATE TABLE {table} (LIKE lines INCLUDING ALL)")
 
     start_cpu_seconds = get_cpu_seconds(cluster, "candidate-1")
     start = time.perf_counter()
-    with ThreadPoolExecutor(len(tables)) as pool:
-        list(pool.map(lambda table: load_input(dsn, path, file_format, table), tables))
+    if reads_objects:
+        run_transfer("import", dsn, *import_arguments)
+    else:
+        with ThreadPoolExecutor(len(tables)) as pool:
+            list(pool.map(lambda table: load_input(dsn, path, file_format, table), tables))
     duration = time.perf_counter() - start
     cpu_seconds = get_cpu_seconds(cluster, "candidate-1") - start_cpu_seconds
 
     for table in tables:
         assert run_psql(dsn, SUMMARIZE_ROWS.format(table)) == summary_path.read_bytes(), table
         run_psql(dsn, f"DROP TABLE {table}")
+    run_psql(dsn, "SET client_min_messages = warning; DROP TABLE IF EXISTS staging")
     total_count = int(row_count) * len(tables)
     print(
         f"{case:32} {total_count / duration / 1e6:5.2f} million rows/s,"

@@ -22,7 +22,7 @@ TEST(SpillFile, round_trips_chunks_in_any_order_and_detects_wrong_bytes) {
     while (!chunks.empty()) {
       const auto entry = chunks.begin() + draw_integer(std::ssize(chunks));
       const auto& [chunk, columns] = *entry;
-      const SpilledChunk shifted{chunk.offset + 1, chunk.size, chunk.checksum};
+      const SpilledChunk shifted{chunk.offset + 1, chunk.size, chunk.checksum, chunk.frame_size};
       RC_ASSERT(!file->take_chunk(shifted).has_value());
       RC_ASSERT(std::ranges::equal(file->take_chunk(chunk).value(), columns, {}, list_values,
                                    list_values));

@@ -1,0 +1,202 @@
+"""`fenceline import s3://...` loads each object once, whatever fails."""
+
+import gzip
+import subprocess
+import uuid
+
+import pytest
+from support.cluster import ENVIRONMENT
+from support.programs import BIN_DIRECTORY
+from support.rewriting_proxy import start_rewriting_proxy
+from support.store_emulator import BUCKET, create_s3_client
+from support.transfer import run_duckdb
+from support.waiting import wait_until
+
+MONTH_FILES = {f"month={month}/part-0.csv": f"id\n{month}\n{month}\n" for month in (1, 2, 3)}
+MONTH_ROWS = [(month, month) for month in (1, 1, 2, 2, 3, 3)]
+
+
+class ObjectSource:
+    """A new directory in the cluster's bucket, which is imported into the table `target`."""
+
+    def __init__(self, cluster, database):
+        self.cluster = cluster
+        self.database = database
+        self.prefix = f"{uuid.uuid4().hex}/"
+        self.url = f"s3://{BUCKET}/{self.prefix}"
+        self.client = create_s3_client(cluster.store_status["endpoint"])
+
+    def write_objects(self, contents):
+        for name, content in contents.items():
+            self.client.put_object(Bucket=BUCKET, Key=self.prefix + name, Body=content)
+
+    def start_import(self, *arguments, key="", dsn=None):
+        command = [BIN_DIRECTORY / "fenceline", "import", "--table=target", "--listing-delay=0s"]
+        command += ["--endpoint", self.cluster.store_status["endpoint"]]
+        command += ["--dsn", dsn or self.cluster.primary_dsn, self.url + key, *arguments]
+        return subprocess.Popen(
+            command, env=ENVIRONMENT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+
+    def run_import(self, *arguments, exit_status=0, **options):
+        """Returns the output."""
+        with self.start_import(*arguments, **options) as process:
+            output = process.communicate()[0]
+        assert process.returncode == exit_status, output
+        return output
+
+    def read_rows(self):
+        return self.database.execute("TABLE target ORDER BY 1, 2").fetchall()
+
+
+@pytest.fixture
+def source(cluster, database):
+    if cluster.store:
+        cluster.store.set_listing_delay(0)
+    # Without a primary key, nothing else prevents a duplicate.
+    database.execute(
+        "CREATE TABLE target (month int, id int) PARTITION BY LIST (month);"
+        + "".join(f"ALTER TABLE target ADD PARTITION p{n} FOR VALUES IN ({n});" for n in (1, 2, 3))
+    )
+    return ObjectSource(cluster, database)
+
+
+def test_imports_each_data_file_once(source, tmp_path):
+    run_duckdb(f"COPY (SELECT 3 AS id) TO '{tmp_path}/rows.parquet'")
+    source.write_objects(
+        {
+            "month=1/a b+%20&'.csv": "id\n1\n",
+            "month=1/b.csv.gz": gzip.compress(b"id\n2\n"),
+            "month=2/c": (tmp_path / "rows.parquet").read_bytes(),
+            "month=2/part-1.csv": "",
+            "month=2/_temporary/d.csv": "id\n9\n",
+            "_SUCCESS": "done",
+        }
+    )
+    assert "imported 1 rows" in source.run_import(key="month=1/a b+%20&'.csv")
+    assert "imported 2 rows into target\nskipped 1 files" in source.run_import()
+    assert "imported 0 rows into target\nskipped 2 files" in source.run_import(key="month=1")
+    assert source.read_rows() == [(1, 1), (1, 2), (2, 3)]
+
+
+def test_continues_after_a_malformed_file(source):
+    source.write_objects(MONTH_FILES | {"month=2/part-0.csv": "id\n2\ntwo\n"})
+    output = source.run_import("--jobs=1", exit_status=1)
+    assert f"{source.url}month=2/part-0.csv: line 3" in output
+    assert "1 files with 2 rows are imported" in output
+    assert source.read_rows() == MONTH_ROWS[:2]
+    source.write_objects({"month=2/part-0.csv": MONTH_FILES["month=2/part-0.csv"]})
+    assert "imported 4 rows" in source.run_import()
+    assert source.read_rows() == MONTH_ROWS
+
+
+def test_repeats_a_batch_whose_commit_is_lost(cluster, source):
+    source.write_objects(MONTH_FILES)
+    lost_commits = []
+
+    def replace_first_commit(data):
+        if b"COMMIT\0" not in data or lost_commits:
+            return data
+        lost_commits.append(data)
+        return b"X\0\0\0\4"  # Terminate
+
+    with start_rewriting_proxy(cluster.dsns["candidate-1"], replace_first_commit) as dsn:
+        output = source.run_import(dsn=dsn)
+    assert "retrying" in output
+    assert "imported 6 rows" in output
+    assert source.read_rows() == MONTH_ROWS
+
+
+@pytest.mark.emulator
+def test_loads_nothing_that_the_late_commit_of_a_killed_import_has(cluster, source):
+    source.write_objects(MONTH_FILES)
+    source.run_import(key="month=3")
+    fault = cluster.store.add_fault("hold_before", method="PUT", key="*.table")
+    with source.start_import("--jobs=1") as first:
+        wait_until(lambda: cluster.store.get_fault(fault)["held"])
+        first.kill()
+    insertions = []
+
+    def record_insertion(data):
+        if b"INSERT" in data:
+            insertions.append(data)
+        return data
+
+    with (
+        start_rewriting_proxy(cluster.dsns["candidate-1"], record_insertion) as dsn,
+        source.start_import("--jobs=1", dsn=dsn) as second,
+    ):
+        wait_until(lambda: insertions)
+        cluster.store.remove_fault(fault)
+        output = second.communicate()[0]
+    assert second.returncode == 0, output
+    assert source.read_rows() == MONTH_ROWS
+
+
+def test_concurrent_imports_load_each_file_once(source):
+    source.write_objects(MONTH_FILES)
+    with source.start_import() as other:
+        source.run_import()
+        output = other.communicate()[0]
+    assert other.returncode == 0, output
+    assert source.read_rows() == MONTH_ROWS
+
+
+def test_refuses_entries_that_contradict_the_object_or_the_table(database, source):
+    source.write_objects(MONTH_FILES)
+    source.run_import()
+    database.execute("TRUNCATE target")
+    database.execute(source.run_import(exit_status=1).partition(", run ")[2])
+    assert "imported 6 rows" in source.run_import()
+    source.write_objects({"month=1/part-0.csv": "id\n7\n7\n"})
+    assert "has changed since its import" in source.run_import(exit_status=1)
+    assert source.read_rows() == MONTH_ROWS
+    for _ in range(2):
+        assert "now has 2" in source.run_import("--partition=p1", key="month=1")
+    assert source.read_rows() == [(1, 7), (1, 7), *MONTH_ROWS[2:]]
+
+
+@pytest.mark.emulator
+def test_refuses_an_object_that_changes_after_its_listing(cluster, source):
+    source.write_objects({"a.csv": "month,id\n1,1\n"})
+    fault = cluster.store.add_fault("hold_before", method="GET", key="*/a.csv")
+    with source.start_import() as process:
+        wait_until(lambda: cluster.store.get_fault(fault)["held"])
+        source.write_objects({"a.csv": "month,id\n1,1234\n"})
+        cluster.store.remove_fault(fault)
+        assert "the object changed during the import" in process.communicate()[0]
+    assert source.read_rows() == []
+
+
+def test_refuses_ambiguous_sets_of_files(source, tmp_path):
+    source.write_objects({"delta/_delta_log/0.json": "{}", "delta/month=1/a.csv": "id\n1\n"})
+    source.write_objects(MONTH_FILES)
+    for key, arguments, message in [
+        ("", [], "Delta Lake"),
+        ("delta/month=1/a.csv", [], "Delta Lake"),
+        ("month", [], "no data file is below it"),
+        ("month=1", [f"{source.url}month=1/part-0.csv"], "twice"),
+        ("month=1", [tmp_path], "separate commands"),
+    ]:
+        assert message in source.run_import(*arguments, key=key, exit_status=1)
+    assert source.read_rows() == []
+
+
+def test_large_files_of_one_batch_share_a_copy(cluster, database, source):
+    database.execute("ALTER TABLE target ADD note text")
+    # The first one takes two ranged reads.
+    sizes = {"a": 9000, "b": 1, "c": 1}
+    row = f"1,1,{'x' * 1000}\n"
+    source.write_objects({name: "month,id,note\n" + row * size for name, size in sizes.items()})
+    source.write_objects({"d": "id,month\n1,1\n"})
+    statements = []
+
+    def record_copy(data):
+        statements.extend([data] if b"FROM STDIN" in data else [])
+        return data
+
+    with start_rewriting_proxy(cluster.dsns["candidate-1"], record_copy) as dsn:
+        output = source.run_import(dsn=dsn)
+    assert len(statements) <= 2 * (1 + output.count("retrying"))
+    totals = database.execute("SELECT count(*), sum(length(note)) FROM target").fetchone()
+    assert totals == (9003, 9_002_000)
