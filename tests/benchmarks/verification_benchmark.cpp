@@ -14,7 +14,7 @@ namespace fenceline {
 namespace {
 
 Task<Status> delay_request(std::string) {
-  constexpr Duration kRequestInterval = Duration(std::chrono::seconds(1)) / 3500;
+  static constexpr Duration kRequestInterval = Duration(std::chrono::seconds(1)) / 3500;
   static std::mutex mutex;
   static TimePoint next_start_time;
   const auto reserve_start_time = [] {

@@ -342,7 +342,7 @@ def test_verify_takes_a_collected_object_neither_as_damage_nor_as_an_orphan(star
 @pytest.mark.slow
 def test_verify_fails_if_the_store_never_answers_its_listing(start_deployment):
     deployment = start_deployment(candidates=1, replicas=0)
-    deployment.store.add_fault("disconnect", method="LIST", key=KEY_PREFIX)
+    deployment.store.add_fault("disconnect", method="LIST", key=KEY_PREFIX + "objects/")
     result = run_in_background(deployment.run_verify).result(timeout=120)
     assert result.returncode == 1
     assert "store request GET" in result.stderr
