@@ -79,7 +79,7 @@ def load_input(dsn, path, file_format, table):
 
 
 def prepare_object_import(cluster, path, tables):
-    """Creates the table `staging`, whose partitions are `tables`. Returns the import's arguments."""
+    """Creates the table `staging`, whose partitions are `tables`. Returns import's arguments."""
     endpoint = cluster.store_status["endpoint"]
     cluster.store.set_listing_delay(0)
     definition = CREATE_TABLE.replace("lines (", "staging (month int, ", 1).replace(
