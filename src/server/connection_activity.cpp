@@ -24,7 +24,8 @@ constexpr std::array<TerminationError, 3> kTerminationErrors{
     {{"57P01", "terminating connection due to administrator command"},
      {"25P04", "terminating connection due to transaction timeout"},
      {"57P01",
-      "terminating connection because its advisory locks ended with the primary's lease"}}};
+      "terminating connection because its advisory locks ended with the primary's lease, or "
+      "with the appearance of a commit whose outcome was unknown"}}};
 
 BackendStatus make_initial_status(const ClientSocket& socket, const Session& session) {
   const asio::ip::tcp::endpoint client = socket.get_remote_endpoint();

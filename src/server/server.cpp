@@ -354,7 +354,7 @@ class Server {
                      history_loop_.get_executor());
     activity_.emplace(transactions_ ? &transactions_->get_lock_table() : nullptr, [this] {
       const bool has_lease = replication_->get_role() == ServerRole::kPrimary;
-      return has_lease ? std::optional(lock_validator_.get_log_epoch()) : std::nullopt;
+      return has_lease ? std::optional(lock_validator_.get_unordered_lsn()) : std::nullopt;
     });
     engine_.emplace(EngineServices{*cache_, *replication_, get_pool_state_,
                                    residency_->get_pool_commands(), &*activity_},

@@ -76,12 +76,17 @@ def test_late_commit_fails_a_lock_holder(start_deployment, stack):
     writer = open_connection(stack, deployment, TABLES)
     fault = add_commit_fault(deployment.store, "error")
     with expect_error("08007"):
-        writer.execute(TRANSFER)
+        writer.execute(f"SELECT pg_advisory_xact_lock(1); {TRANSFER}")
     holder = open_connection(
         stack, deployment, "BEGIN; SELECT * FROM checking FOR UPDATE; SAVEPOINT locked"
     )
+    advisory_holder = open_connection(stack, deployment, "SELECT pg_advisory_lock(1)")
+    amount = fetch_value(advisory_holder, "TABLE savings")
     deployment.store.remove_fault(fault)
     wait_until(lambda: fetch_value(writer, "TABLE savings") == 100)
+    with pytest.raises(psycopg.OperationalError):
+        advisory_holder.execute(f"UPDATE savings SET amount = {amount} + 1")
+    assert fetch_value(writer, "TABLE savings") == 100
     assert_locks_are_lost(holder, STATEMENTS)
     assert holder.execute(STATEMENTS[1]).rowcount == 1
 

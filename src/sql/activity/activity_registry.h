@@ -46,15 +46,15 @@ struct alignas(64) ThreadActivity {
 /// an I/O thread must not call them.
 class ActivityRegistry {
  public:
-  /// Returns nothing unless this server holds the lease.
-  using EpochSource = std::function<std::optional<Epoch>()>;
+  /// Returns `LockValidator::get_unordered_lsn`, or nothing unless this server holds the lease.
+  using UnorderedLsnSource = std::function<std::optional<Lsn>()>;
 
   /// `lock_table` is null on a replica.
-  ActivityRegistry(LockTable* lock_table, EpochSource get_primary_epoch)
-      : lock_table_(lock_table), get_primary_epoch_(std::move(get_primary_epoch)) {}
+  ActivityRegistry(LockTable* lock_table, UnorderedLsnSource get_unordered_lsn)
+      : lock_table_(lock_table), get_unordered_lsn_(std::move(get_unordered_lsn)) {}
 
   LockTable* find_lock_table() const { return lock_table_; }
-  std::optional<Epoch> get_primary_epoch() const { return get_primary_epoch_(); }
+  std::optional<Lsn> get_unordered_lsn() const { return get_unordered_lsn_(); }
   absl::Time get_start_time() const { return start_time_; }
 
   /// The thread of `backend` calls these two.
@@ -74,7 +74,7 @@ class ActivityRegistry {
   void visit_threads(const std::function<Task<>(ThreadActivity&)>& visit);
 
   LockTable* const lock_table_;
-  const EpochSource get_primary_epoch_;
+  const UnorderedLsnSource get_unordered_lsn_;
   const absl::Time start_time_ = absl::Now();
   StatementStatistics statements_;
   /// Guards the two maps, but not the contents of a `ThreadActivity`.

@@ -25,14 +25,14 @@ AdvisoryLocks::AdvisoryLocks(const ActivityRegistry& registry, std::int32_t proc
 }
 
 bool AdvisoryLocks::are_lost() const {
-  return !uses_.empty() && registry_.get_primary_epoch() != epoch_;
+  return !uses_.empty() && registry_.get_unordered_lsn() != unordered_lsn_;
 }
 
 Result<AdvisoryLocks::Entry> AdvisoryLocks::begin_request(const AdvisoryLock& lock) {
-  const std::optional<Epoch> epoch = registry_.get_primary_epoch();
-  if (!epoch || (!uses_.empty() && epoch != epoch_)) return make_not_primary_error();
+  const std::optional<Lsn> lsn = registry_.get_unordered_lsn();
+  if (!lsn || (!uses_.empty() && lsn != unordered_lsn_)) return make_not_primary_error();
   RETURN_IF_ERROR(memory_.resize((uses_.size() + 1) * kLockSize));
-  epoch_ = *epoch;
+  unordered_lsn_ = *lsn;
   const auto entry = uses_.try_emplace(lock).first;
   ++entry->second.request_count;
   return entry;

@@ -32,7 +32,9 @@ struct AdvisoryRequest {
 ///
 /// Invariant: the locks are valid only while this server holds the lease of the epoch in which the
 /// first of them was requested. They exist only in its memory, so after a takeover the new primary
-/// grants the same keys again. A session for which `are_lost` must therefore run no statement.
+/// grants the same keys again. They also end when a commit appears after it has reported an unknown
+/// outcome, because the next holder of its locks may have read the state before it. A session for
+/// which `are_lost` must therefore run no statement and start no commit.
 class AdvisoryLocks {
  public:
   AdvisoryLocks(const ActivityRegistry& registry, std::int32_t process_id,
@@ -85,7 +87,7 @@ class AdvisoryLocks {
   const ActivityRegistry& registry_;
   const LockOwner owner_;
   /// Meaningful unless `uses_` is empty.
-  Epoch epoch_;
+  Lsn unordered_lsn_;
   std::map<AdvisoryLock, Uses> uses_;
   /// In the order of their acquisition.
   std::vector<Entry> transaction_locks_;

@@ -171,6 +171,11 @@ Task<Status> SessionTransaction::buffer_held_cursors() {
 Task<Status> SessionTransaction::commit() {
   if (writer_) writer_->enter_commit_queue();
   Status status = co_await buffer_held_cursors();
+  // They can end after the start of the statement that begins `writer_`, which detects later ends.
+  if (const AdvisoryLocks* locks = find_advisory_locks(); writer_ && locks && locks->are_lost()) {
+    status = make_error(ErrorCode::kSerializationFailure,
+                        "the session lost its advisory locks; retry the transaction");
+  }
   if (status && writer_) {
     const Result<Lsn> lsn = co_await commit_writer();
     follows_commit_ = lsn.has_value();
