@@ -36,6 +36,7 @@ class RowLocker {
   /// The keys of the statement's first run, if it has restarted and no row has changed its key.
   /// PostgreSQL evaluates only those rows again.
   const std::optional<std::vector<RowKey>>& get_first_keys() const { return statement_.first_keys; }
+  void discard_first_keys() { statement_.first_keys.reset(); }
 
   /// `keys` are sorted. `were_read` is false if the statement does not depend on their state. In a
   /// table without a primary key they are those of new rows, and only their partitions count.

@@ -79,6 +79,23 @@ def test_interleaving_equals_postgres(cluster, postgres, isolation_level, name):
 
 
 @pytest.mark.parametrize(
+    ("template", "outcome"),
+    [
+        ("UPDATE t SET v = 0 WHERE {}", "UPDATE 1"),
+        ("DELETE FROM t WHERE {}", "DELETE 1"),
+        ("SELECT 1 FROM t WHERE {} FOR UPDATE", [(1,)]),
+    ],
+)
+def test_subquery_selects_a_row_after_a_wait(cluster, template, outcome):
+    record = [
+        (0, "BEGIN; UPDATE t SET v = 1; INSERT INTO t VALUES (4, 40)", {0: "BEGIN"}),
+        (1, template.format("id = (SELECT max(id) FROM t)"), {}),
+        (0, "COMMIT", {0: "COMMIT", 1: outcome}),
+    ]
+    replay_steps(cluster, SETUP, record)
+
+
+@pytest.mark.parametrize(
     ("template", "modes"),
     [("LOCK t IN {} MODE NOWAIT", TABLE_MODES), ("SELECT * FROM t FOR {} NOWAIT", ROW_MODES)],
 )

@@ -21,6 +21,7 @@
 #include "sql/engine/write/row_modification.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
+#include "transaction/transaction.h"
 
 namespace fenceline {
 namespace {
@@ -286,6 +287,11 @@ Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start_query(
 
 Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start(const StatementContext& context,
                                                             std::span<const Value> parameters) {
+  // After a restart, joins and subqueries read the new position. With only the rows of the first
+  // run, the result would be that of neither position. The target counts as one table that is read.
+  if (get_write_target() != nullptr && std::ranges::count(relations_.dependencies, kSelectPrivilege,
+                                                          &TableDependency::privileges) > 1)
+    context.transaction->get_row_locker().discard_first_keys();
   if (kind_ == QueryKind::kSelect && statement_.row_lock) {
     const LockingQuery query =
         std::bind_front(&GeneralPlan::start_query, this, std::cref(context), parameters);
