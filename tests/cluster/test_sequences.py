@@ -106,3 +106,24 @@ def test_restore_does_not_rewind_a_sequence(cluster):
         connection.execute("DROP TABLE restored")
         connection.execute(restore)
         assert connection.execute(insertion).fetchone()[0] > 2
+
+
+def test_currval_does_not_return_the_value_of_another_row(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE SEQUENCE paired")
+        for call in ("currval('paired')", "lastval()"):
+            with expect_error("0A000"):
+                connection.execute(f"SELECT nextval('paired'), {call} FROM generate_series(1, 3)")
+
+
+def test_rolled_back_options_repeat_no_value(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE SEQUENCE altered")
+        assert fetch_values(connection, "altered", 3) == [1, 2, 3]
+        for options in ("INCREMENT -1", "MAXVALUE 3 CYCLE"):
+            for name in ("'altered'", "lower('altered')"):
+                connection.execute(f"BEGIN; ALTER SEQUENCE altered {options}")
+                with expect_error("0A000"):
+                    connection.execute(f"SELECT nextval({name})")
+                connection.execute("ROLLBACK")
+        assert fetch_values(connection, "altered", 1)[0] > 3

@@ -14,6 +14,7 @@
 #include "sql/engine/query_engine.h"
 #include "sql/engine/scan/row_estimator.h"
 #include "sql/engine/scan/scan_slots.h"
+#include "sql/engine/sequence_calls.h"
 #include "sql/query/sequence_access.h"
 
 namespace fenceline {
@@ -49,6 +50,7 @@ struct ExecutionState final : duckdb::ClientContextState {
   std::map<QualifiedName, std::shared_ptr<const TableVersion>> table_versions;
   /// Indexed like `BoundStatement::sequences`. Absent where the name is computed.
   std::vector<std::optional<AccessedSequence>> sequences;
+  mutable SequenceCalls sequence_calls;
   /// By counter ID. Empty unless the statement reads pg_sequences.
   std::map<std::string, SequencePosition> sequence_positions;
   /// Indexed by the argument of the scan function.

@@ -39,6 +39,7 @@ void wait_for_write(Call call, const SequenceAllocator::PendingWrite& write) {
 Value generate_value(Call call) {
   const AccessedSequence sequence = get_sequence(call, kUsagePrivilege | kUpdatePrivilege);
   SequenceAllocator& allocator = *get_or_throw(get_allocator(call.context, "nextval"));
+  get_or_throw(call.sequence_calls->record_write(sequence.id, call.get_integer(1)));
   while (true) {
     const auto result = allocator.take_value(sequence);
     if (const auto* value = std::get_if<std::int64_t>(&result)) {
@@ -52,6 +53,7 @@ Value generate_value(Call call) {
 Value set_value(Call call) {
   const AccessedSequence sequence = get_sequence(call, kUpdatePrivilege);
   SequenceAllocator& allocator = *get_or_throw(get_allocator(call.context, "setval"));
+  get_or_throw(call.sequence_calls->record_write(sequence.id, call.get_integer(1)));
   const SequencePosition position{call.get_integer(2),
                                   call.arguments.size() == 3 || call.get_integer(3) != 0};
   const SequenceDefinition& definition = sequence.definition;
@@ -71,13 +73,16 @@ Value set_value(Call call) {
 
 Value get_current_value(Call call) {
   const AccessedSequence sequence = get_sequence(call, kUsagePrivilege | kSelectPrivilege);
+  get_or_throw(call.sequence_calls->record_read(sequence.id));
   if (const auto value = call.context.sequences->find_value(sequence.id)) return *value;
   throw_error(ErrorCode::kObjectNotInPrerequisiteState,
               "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
 }
 
 Value get_last_value(Call call) {
-  if (const auto value = call.context.sequences->find_value(std::nullopt)) return *value;
+  const TableId sequence = call.context.sequences->get_last_sequence();
+  get_or_throw(call.sequence_calls->record_read(sequence));
+  if (const auto value = call.context.sequences->find_value(sequence)) return *value;
   throw_error(ErrorCode::kObjectNotInPrerequisiteState,
               "lastval is not yet defined in this session");
 }

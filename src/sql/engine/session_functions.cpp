@@ -138,7 +138,8 @@ void call_function(const SessionFunction& function, const FunctionSignature& sig
                       execution.objects.get(),
                       execution.summaries.get(),
                       {},
-                      &execution.sequences};
+                      &execution.sequences,
+                      &execution.sequence_calls};
     for (const DataType& type : signature.argument_types) {
       call.arguments.push_back(from_duckdb_value(type, input.GetValue(call.arguments.size(), row)));
     }

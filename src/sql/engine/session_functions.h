@@ -5,6 +5,7 @@
 
 #include "schema/object_identifier.h"
 #include "sql/dialect/statement_translation.h"
+#include "sql/engine/sequence_calls.h"
 #include "sql/query/statement_context.h"
 
 namespace duckdb {
@@ -38,6 +39,7 @@ struct FunctionCall {
   std::vector<Value> arguments;
   /// `ExecutionState::sequences`.
   const std::vector<std::optional<AccessedSequence>>* sequences = nullptr;
+  SequenceCalls* sequence_calls = nullptr;
   /// The session's thread sets it when the statement fails or its portal is closed.
   const std::atomic<bool>* is_abandoned = nullptr;
 };

@@ -6,6 +6,7 @@
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/query/token_cursor.h"
+#include "transaction/transaction.h"
 
 namespace fenceline {
 
@@ -15,9 +16,14 @@ void SessionSequences::record_value(TableId sequence, std::int64_t value, bool i
   if (is_generated) last_sequence_ = sequence;
 }
 
-std::optional<std::int64_t> SessionSequences::find_value(std::optional<TableId> sequence) const {
+TableId SessionSequences::get_last_sequence() const {
   const std::scoped_lock lock(mutex_);
-  const auto entry = values_.find(sequence.value_or(last_sequence_));
+  return last_sequence_;
+}
+
+std::optional<std::int64_t> SessionSequences::find_value(TableId sequence) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = values_.find(sequence);
   return entry == values_.end() ? std::nullopt : std::optional(entry->second);
 }
 
@@ -60,6 +66,25 @@ Task<Result<AccessedSequence>> resolve_sequence(const StatementContext& context,
   co_return access_sequence(context, entry->id, name.name, version->definition.get());
 }
 
+Status check_committed_direction(const StatementContext& context, const NamedSequence* sequence) {
+  if (context.transaction == nullptr) return {};
+  for (const auto& [id, table] : context.transaction->get_write_set().get_tables()) {
+    if ((sequence != nullptr && sequence->id != id) || !table.base || !table.current) continue;
+    const auto& committed = table.base->version->definition->sequence;
+    const auto& altered = table.current->version->definition->sequence;
+    if (!committed || !altered || committed->counter_id != altered->counter_id) continue;
+    if ((altered->increment > 0) != (committed->increment > 0) ||
+        (altered->is_cyclic && !committed->is_cyclic)) {
+      return make_error(
+          ErrorCode::kFeatureNotSupported,
+          "cannot use sequence \"{}\" in the transaction that has reversed it or made "
+          "it cycle; commit first, or add RESTART",
+          table.current->entry.name.name);
+    }
+  }
+  return {};
+}
+
 Task<Result<SequencePosition>> read_position(const StatementContext& context,
                                              const SequenceDefinition& sequence) {
   if (SequenceAllocator* allocator = context.sequences->find_allocator()) {
@@ -71,6 +96,7 @@ Task<Result<SequencePosition>> read_position(const StatementContext& context,
 Task<Result<ColumnVector>> generate_values(const StatementContext& context,
                                            const NamedSequence& sequence, std::size_t row_count) {
   CO_ASSIGN_OR_RETURN(SequenceAllocator* const allocator, get_allocator(context, "nextval"));
+  CO_RETURN_IF_ERROR(check_committed_direction(context, &sequence));
   ColumnVector values(PhysicalType::kInteger);
   while (values.integers.size() < row_count) {
     const auto result = allocator->take_value(sequence);

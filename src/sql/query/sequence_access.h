@@ -20,8 +20,9 @@ class SessionSequences {
 
   /// `is_generated` is false for setval(), which does not select the sequence of lastval().
   void record_value(TableId sequence, std::int64_t value, bool is_generated);
-  /// Without `sequence`, returns the value of lastval().
-  std::optional<std::int64_t> find_value(std::optional<TableId> sequence) const;
+  std::optional<std::int64_t> find_value(TableId sequence) const;
+  /// The sequence of lastval().
+  TableId get_last_sequence() const;
   void discard_values();
 
  private:
@@ -51,6 +52,12 @@ struct AccessedSequence : NamedSequence {
 /// `text` is a name as in SQL. Errors: kSyntaxError; kUndefinedTable; kWrongObjectType.
 Task<Result<AccessedSequence>> resolve_sequence(const StatementContext& context,
                                                 std::string_view text);
+
+/// A rollback does not return a counter to its position, so values would repeat after an
+/// uncommitted ALTER SEQUENCE has moved it backward. Without `sequence`, it checks all sequences.
+/// Errors: kFeatureNotSupported.
+[[nodiscard]] Status check_committed_direction(const StatementContext& context,
+                                               const NamedSequence* sequence);
 
 /// On a server other than the primary, this is the end of the reserved range.
 Task<Result<SequencePosition>> read_position(const StatementContext& context,

@@ -129,6 +129,24 @@ ALTER SEQUENCE numbers OWNED BY NONE
 DROP TABLE dumped, a, staging
 DROP SEQUENCE IF EXISTS s, absent
 SELECT relname FROM pg_class WHERE relkind = 'S' AND relnamespace = 'numbering'::regnamespace ORDER BY 1
+CREATE SEQUENCE ordered
+CREATE TABLE ranks (id int PRIMARY KEY, rank numeric(5,1))
+INSERT INTO ranks VALUES (1, 20), (2, 30), (3, 10)
+SELECT id, nextval('ordered') FROM ranks ORDER BY rank
+SELECT id, nextval('ordered'), sum(id) OVER () FROM ranks ORDER BY rank / 3 DESC LIMIT 2
+SELECT id % 2, count(*), nextval('ordered') FROM ranks GROUP BY 1 ORDER BY min(rank) DESC LIMIT 1
+SELECT nextval('ordered'), id FROM ranks ORDER BY 1 DESC LIMIT 2
+SELECT id, nextval('ordered') FROM ranks ORDER BY rank FOR UPDATE
+SELECT id, nextval('ordered'), (SELECT max(id) FROM ranks WHERE id < r.id) FROM ranks r ORDER BY rank
+SELECT setval('ordered', max(id)) FROM ranks LIMIT 1
+SELECT setval('ordered', rank::int) FROM ranks ORDER BY rank DESC LIMIT 1
+SELECT nextval('ordered')
+SELECT setval('ordered', id) FROM ranks LIMIT 1
+SELECT nextval('ordered')
+WITH unread AS (SELECT setval('ordered', 70)) SELECT count(*) FROM unread
+SELECT count(*) FROM (SELECT nextval('ordered') FROM ranks) unread
+SELECT nextval('ordered'), currval('ordered'), lastval()
+INSERT INTO ranks SELECT nextval('ordered'), rank FROM ranks ORDER BY rank RETURNING *
 DISCARD SEQUENCES
 SELECT currval('numbers')
 DROP SCHEMA numbering CASCADE

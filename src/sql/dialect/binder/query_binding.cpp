@@ -33,7 +33,8 @@ BoundQuery* create_query(const Query& query, Scope& outer, auto bind_body) {
   bound->is_volatile = binder.volatile_call_count > volatile_call_count;
   // PostgreSQL calls a function only for the rows that LIMIT reaches, but DuckDB for whole chunks.
   if (bound->limit != nullptr && !bound->from.empty() &&
-      (has_effect(bound->where) || has_output_with_effect(*bound))) {
+      (has_effect(bound->where, EffectKind::kSessionOrLock) ||
+       has_output_with_effect(*bound, EffectKind::kSessionOrLock))) {
     throw_error(ErrorCode::kFeatureNotSupported,
                 "a query with LIMIT cannot call a function that affects sessions or locks; "
                 "apply the LIMIT in a subquery");

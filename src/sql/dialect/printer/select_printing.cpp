@@ -2,6 +2,7 @@
 #include <ranges>
 #include <set>
 
+#include "sql/dialect/binder/call_effects.h"
 #include "sql/dialect/printer/comparison.h"
 #include "sql/dialect/printer/input_projection.h"
 #include "sql/dialect/printer/printer.h"
@@ -47,6 +48,10 @@ class SelectPrinter {
   void project_groups();
   /// Returns the outputs that ORDER BY or DISTINCT would repeat, but cannot.
   std::vector<Bound> find_unrepeatable_outputs() const;
+  /// Whether PostgreSQL calls nextval() or setval() of the select list after ORDER BY or LIMIT.
+  bool defers_sequence_calls() const;
+  /// Sorts and limits the rows in a subquery, which also computes `window_calls`.
+  void project_sorted_rows(std::vector<Bound> window_calls);
   void print_outputs();
   std::string get_sort_key(std::size_t index) const;
   std::string print_distinct() const;
@@ -66,6 +71,7 @@ class SelectPrinter {
   QueryLevel* outer_level_;
   std::vector<TypedSql> outputs_;
   std::optional<SourceId> locked_source_;
+  bool has_printed_limits_ = false;
 };
 
 void SelectPrinter::add_row_id_column() {
@@ -192,6 +198,35 @@ std::vector<Bound> SelectPrinter::find_unrepeatable_outputs() const {
   return outputs;
 }
 
+bool SelectPrinter::defers_sequence_calls() const {
+  return (!query_.order_by.empty() || query_.limit != nullptr) && !query_.from.empty() &&
+         !query_.is_distinct && !has_set_returning_calls() &&
+         has_output_with_effect(query_, EffectKind::kSequence);
+}
+
+void SelectPrinter::project_sorted_rows(std::vector<Bound> window_calls) {
+  std::vector<Bound> inputs = std::move(window_calls);
+  // The join that implements a subquery of another output would reorder the sorted rows.
+  for (std::size_t index = 0; index < query_.outputs.size(); ++index) {
+    const Bound output = query_.outputs[index].expression;
+    if (!has_effect(output) || std::ranges::contains(query_.order_by, index, &OutputOrder::index))
+      inputs.push_back(output);
+  }
+  project_expressions(inputs, printer_);
+  std::vector<SortKey> keys;
+  if (query_.order_by.empty() && !query_.is_grouped && !level_.has_sorting_windows)
+    keys = get_input_order(printer_);
+  for (const auto& [index, is_descending, has_nulls_first] : query_.order_by) {
+    const TypedSql value = print_expression(query_.outputs[index].expression, printer_);
+    keys.push_back({make_sort_key(value), is_descending, has_nulls_first});
+  }
+  // SKIP LOCKED replaces the LIMIT at the end of the statement.
+  const bool applies_limits = !locked_source_ && !query_.keeps_ties;
+  level_.clauses += applies_limits ? print_limits(format_order_by(keys)) : format_order_by(keys);
+  has_printed_limits_ = applies_limits;
+  project_values({}, printer_);
+}
+
 void SelectPrinter::print_outputs() {
   for (const BoundOutput& output : query_.outputs) {
     level_.is_in_sort_key = outputs_.size() >= query_.column_count;
@@ -258,7 +293,7 @@ std::string SelectPrinter::print_rank() const {
 }
 
 std::string SelectPrinter::print_limits(const std::string& order) {
-  if (query_.limit == nullptr && query_.offset == nullptr) return order;
+  if (has_printed_limits_ || (query_.limit == nullptr && query_.offset == nullptr)) return order;
   std::string offset =
       print_row_count(query_.offset, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
   std::string limit = print_row_count(query_.limit, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
@@ -325,13 +360,14 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
   const std::vector<Bound> window_calls = find_nodes(outputs, BoundKind::kWindowCall);
   const std::vector<Bound> unrepeatable_outputs = find_unrepeatable_outputs();
   const bool projects_groups =
-      query_.is_grouped &&
-      (!unrepeatable_outputs.empty() || std::ranges::any_of(window_calls, [&](Bound call) {
-        return needs_projected_inputs(*call, query_);
-      }));
+      query_.is_grouped && (defers_sequence_calls() || !unrepeatable_outputs.empty() ||
+                            std::ranges::any_of(window_calls, [&](Bound call) {
+                              return needs_projected_inputs(*call, query_);
+                            }));
   if (projects_groups) project_groups();
   project_window_inputs(window_calls, printer_);
   project_expressions(unrepeatable_outputs, printer_);
+  if (defers_sequence_calls()) project_sorted_rows(window_calls);
   LocalizedColumns localized(printer_);
   localize_window_columns(window_calls, localized, printer_);
   print_outputs();

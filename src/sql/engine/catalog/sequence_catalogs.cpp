@@ -80,6 +80,8 @@ Task<Status> resolve_sequences(ExecutionState& state,
     CO_ASSIGN_OR_RETURN(sequence, co_await resolve_sequence(state.context, reference.name));
     if (reference.is_identity) sequence->privileges = kUsagePrivilege;
   }
+  for (const std::optional<AccessedSequence>& sequence : state.sequences)
+    CO_RETURN_IF_ERROR(check_committed_direction(state.context, sequence ? &*sequence : nullptr));
   co_return Status();
 }
 
