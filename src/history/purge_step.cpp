@@ -85,6 +85,9 @@ class PurgePlanner {
     ObjectMarks current_objects;
     /// Also those of the former versions that no earlier purge has ended.
     ObjectMarks readable_objects;
+    /// Whether it was dropped after it had given its rows to a named table. ATTACH can rewrite them
+    /// in that transaction, so that the two have no common object.
+    bool is_dropped_source = false;
     bool is_purged = false;
   };
 
@@ -101,11 +104,18 @@ class PurgePlanner {
       const TableEntry* entry = snapshot_.find_relation(name);
       if (entry != nullptr && entry->name == name) named_tables[name].insert(entry->id);
     }
+    // The targets of the exchanges of each dropped table.
+    std::map<TableId, std::set<TableId>> exchange_targets;
     CommitScan scan;
     scan.visit_commit = [&](const proto::HistoryCommit& commit) {
       for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
         links.add_transfer(transfer);
-        if (transfer.has_source_lsn()) sharing_tables.insert(TableId{transfer.source_table_id()});
+        const TableId source{transfer.source_table_id()};
+        if (transfer.has_source_lsn()) {
+          sharing_tables.insert(source);
+        } else if (snapshot_.find_table(source) == nullptr) {
+          exchange_targets[source].insert(TableId{transfer.target_table_id()});
+        }
       }
       for (const proto::TableChange& change : commit.undo_changes()) {
         if (change.has_base_version()) continue;
@@ -120,7 +130,10 @@ class PurgePlanner {
       if (!named_tables.contains(name)) continue;
       for (const std::set<TableId>& group : links.list_groups(named_tables.at(name))) {
         has_sharing_group_ |= contains_any(group, sharing_tables);
-        for (const TableId id : group) tables_.try_emplace(id, reader_.get_loader());
+        for (const TableId id : group) {
+          ConnectedTable& table = tables_.try_emplace(id, reader_.get_loader()).first->second;
+          table.is_dropped_source = contains_any(named_tables.at(name), exchange_targets[id]);
+        }
       }
       co_return named_tables.at(name);
     }
@@ -191,7 +204,8 @@ class PurgePlanner {
   bool add_sharing_tables() {
     std::vector<ConnectedTable*> sharing_tables;
     for (ConnectedTable& table : tables_ | std::views::values) {
-      if (!table.is_purged && purged_objects_.has_common_object(table.readable_objects))
+      if (!table.is_purged &&
+          (table.is_dropped_source || purged_objects_.has_common_object(table.readable_objects)))
         sharing_tables.push_back(&table);
     }
     for (ConnectedTable* table : sharing_tables) add_purged_table(*table);

@@ -75,6 +75,9 @@ class TableEditor {
       const QualifiedName&, std::shared_ptr<const TableVersion>, const CheckDefinition&)>;
   /// Without one, `install_partition_content` refuses a source that lacks a CHECK constraint.
   void set_check_validator(CheckValidator validator) { check_validator_ = std::move(validator); }
+  /// Requires a validator. Errors: kNotNullViolation if `column` of `rows` has a NULL.
+  Task<Status> validate_not_null(std::shared_ptr<const TableVersion> rows,
+                                 const ColumnDefinition& column) const;
 
   /// The only way into a partition for rows that no statement on this table has checked, so it must
   /// enforce each constraint that `RowChanges` does. `content` satisfies the constraints of

@@ -111,6 +111,17 @@ Task<Status> TableEditor::rewrite_rows(TableVersion source,
   co_return Status();
 }
 
+Task<Status> TableEditor::validate_not_null(std::shared_ptr<const TableVersion> rows,
+                                            const ColumnDefinition& column) const {
+  const CheckDefinition check{.expression = "$1 IS NOT NULL", .columns = {column.id}};
+  Status status = co_await check_validator_(entry_.name, std::move(rows), check);
+  if (status || status.error().code != ErrorCode::kCheckViolation) co_return status;
+  co_return add_subject(make_error(ErrorCode::kNotNullViolation,
+                                   "column \"{}\" of relation \"{}\" contains null values",
+                                   column.name, entry_.name.name),
+                        {entry_.name.schema, entry_.name.name, column.name});
+}
+
 Task<Status> TableEditor::check_installed_rows(std::size_t index, const TableDefinition& source) {
   if (partitions_.get_view(index).content.is_empty() ||
       (definition_.checks.empty() && !definition_.has_unique_index()))

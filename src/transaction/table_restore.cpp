@@ -3,10 +3,12 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/index_progress.h"
 #include "history/access_rules.h"
 #include "transaction/content_disposal.h"
+#include "transaction/row_visitor.h"
 #include "transaction/table_editor.h"
 
 namespace fenceline {
@@ -56,14 +58,6 @@ bool have_same_objects(const ContentView& left, const ContentView& right) {
 }  // namespace
 
 Task<Status> TableEditor::reserve_restored_names(bool prefers_former_names) {
-  for (const std::string& name : std::exchange(definition_.listed_partition_tables, {})) {
-    bool keeps_name = std::ranges::contains(entry_.index_names, name);
-    if (!keeps_name && prefers_former_names) {
-      const QualifiedName full_name{entry_.name.schema, name};
-      CO_ASSIGN_OR_RETURN(keeps_name, co_await transaction_.lock_unused_name(full_name));
-    }
-    if (keeps_name) definition_.listed_partition_tables.insert(name);
-  }
   std::vector<std::pair<std::string*, std::string>> names_and_columns;
   if (!definition_.primary_key.empty())
     names_and_columns.emplace_back(&definition_.primary_key_name, "");
@@ -91,6 +85,9 @@ Task<Status> TableEditor::restore_table(const TableState& past, Lsn lsn) {
   const TableDefinition current = std::exchange(definition_, source);
   copy_access_rules(current, definition_);
   definition_.owned_sequences = current.owned_sequences;
+  // Which partitions are tables depends on today's names, so the caller decides it.
+  definition_.has_partition_tables &= past.entry.name == entry_.name;
+  definition_.listed_partition_tables.clear();
   CO_RETURN_IF_ERROR(co_await reserve_restored_names(past.entry.id == entry_.id ||
                                                      past.entry.name == entry_.name));
   const PartitionMap replaced = std::exchange(partitions_, past.version->partitions);
@@ -127,9 +124,9 @@ Task<Status> TableEditor::restore_partition(const TableState& past, Lsn lsn,
                          "partition \"{}\" of relation \"{}\" did not exist at lsn={}", name,
                          past.entry.name.name, lsn);
   }
-  const TableDefinition source = past.entry.id == entry_.id
-                                     ? project_definition(*past.version, definition_)
-                                     : *past.version->definition;
+  TableDefinition source = past.entry.id == entry_.id
+                               ? project_definition(*past.version, definition_)
+                               : *past.version->definition;
   const auto key =
       std::ranges::find(source.columns, source.partition_column, &ColumnDefinition::id);
   if (source.partition_method != definition_.partition_method ||
@@ -145,10 +142,17 @@ Task<Status> TableEditor::restore_partition(const TableState& past, Lsn lsn,
   PartitionContent content = std::exchange(partition.content, {});
   if (!find_partition(name)) CO_RETURN_IF_ERROR(add_partition(partition));
   CO_ASSIGN_OR_RETURN(const std::size_t index, find_partition(name));
+  std::vector<ColumnDefinition> unproven_columns;
+  for (const auto& [past_column, column] : std::views::zip(source.columns, definition_.columns)) {
+    if (check_validator_ && !column.is_nullable && std::exchange(past_column.is_nullable, false))
+      unproven_columns.push_back(column);
+  }
   const ChangeRecorder::Source origin{past.entry.id, lsn};
   CO_ASSIGN_OR_RETURN(
       const PartitionContent replaced,
       co_await install_partition_content(index, std::move(content), source, origin, kOperation));
+  for (const ColumnDefinition& column : unproven_columns)
+    CO_RETURN_IF_ERROR(co_await validate_not_null(select_partition(make_version(), index), column));
   discard_content(transaction_.get_writer_services().sink, replaced.get_view());
   co_return Status();
 }

@@ -11,7 +11,7 @@ from support.transaction_waits import start_blocked_statement
 def connection(cluster):
     with cluster.connect() as connection:
         connection.execute(
-            """DROP TABLE IF EXISTS sales_1, sales;
+            """DROP TABLE IF EXISTS sales_1, sales, sales_copy;
             CREATE TABLE sales (month int, id int, PRIMARY KEY (month, id))
             PARTITION BY LIST (month);
             CREATE TABLE sales_1 PARTITION OF sales FOR VALUES IN (1);
@@ -73,3 +73,75 @@ def test_restore_returns_the_name_of_a_dropped_partition(connection):
 def test_refuses_a_definition_for_one_partition(connection, sql):
     with expect_error("0A000"):
         connection.execute(sql)
+
+
+def format_last_commit(connection):
+    (lsn,) = connection.execute("SELECT fenceline_commit_lsn()").fetchone()
+    return f"FOR SYSTEM_VERSION AS OF {lsn}"
+
+
+def test_no_other_table_takes_the_name_of_a_partition(connection):
+    connection.execute("CREATE TABLE sales_eu_4 PARTITION OF sales FOR VALUES IN (4)")
+    past = format_last_commit(connection)
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"RESTORE TABLE sales {past} INTO sales_eu")
+        connection.execute("INSERT INTO sales_eu_4 VALUES (4, 4)")
+        assert connection.execute("SELECT id FROM sales WHERE month = 4").fetchall() == [(4,)]
+    statements = [
+        "CREATE TABLE sales_eu_5 PARTITION OF sales_eu FOR VALUES IN (5)",
+        "ALTER TABLE sales_eu ADD PARTITION sales_eu_4 FOR VALUES IN (4)",
+    ]
+    for first, second in (statements, statements[::-1]):
+        with connection.transaction(force_rollback=True):
+            connection.execute("CREATE TABLE sales_eu (LIKE sales) PARTITION BY LIST (month)")
+            connection.execute(first)
+            with expect_error("42P07"):
+                connection.execute(second)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "ALTER TABLE sales RENAME TO revenue; RESTORE TABLE revenue {0}",
+        "DROP TABLE february; RESTORE TABLE sales PARTITION february {0}",
+        "DROP TABLE sales; RESTORE TABLE sales {0}",
+        "RESTORE TABLE sales {0}",
+    ],
+)
+def test_restored_partitions_are_tables(connection, script):
+    past = format_last_commit(connection)
+    with connection.transaction(force_rollback=True):
+        connection.execute(script.format(past))
+        assert connection.execute("SELECT * FROM sales_1, february").fetchall() == [(1, 1, 2, 2)]
+
+
+def test_restore_of_a_partition_checks_a_later_not_null(connection):
+    connection.execute("ALTER TABLE sales ADD amount int")
+    with_nulls = format_last_commit(connection)
+    connection.execute("UPDATE sales SET amount = 7")
+    without_nulls = format_last_commit(connection)
+    connection.execute("ALTER TABLE sales ALTER amount SET NOT NULL; TRUNCATE sales")
+    with expect_error("23502"):
+        connection.execute(f"RESTORE TABLE sales PARTITION march {with_nulls}")
+    connection.execute(f"RESTORE TABLE sales PARTITION march {without_nulls}")
+    assert connection.execute("TABLE sales").fetchall() == [(3, 3, 7)]
+
+
+def test_lock_and_like_accept_a_partition(cluster, connection):
+    with cluster.connect() as other, connection.transaction(force_rollback=True):
+        connection.execute("LOCK TABLE sales_1, february")
+        with expect_error("55P03"):
+            other.execute("BEGIN; LOCK TABLE sales_1 IN ROW EXCLUSIVE MODE NOWAIT")
+        connection.execute("CREATE TABLE copied (LIKE february INCLUDING ALL)")
+        with expect_error("23505"):
+            connection.execute("INSERT INTO copied VALUES (5, 5), (5, 5)")
+
+
+def test_purge_ends_the_history_of_a_table_that_attach_has_rewritten(connection):
+    connection.execute("CREATE TABLE april (LIKE sales); INSERT INTO april VALUES (4, 4)")
+    query = f"SELECT id FROM april {format_last_commit(connection)}"
+    connection.execute("ALTER TABLE sales ATTACH PARTITION april FOR VALUES IN (4)")
+    assert connection.execute(query).fetchall() == [(4,)]
+    connection.execute("ALTER TABLE sales PURGE HISTORY")
+    with expect_error("22023"):
+        connection.execute(query)

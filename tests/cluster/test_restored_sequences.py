@@ -34,3 +34,44 @@ def test_restored_sequence_continues_after_a_later_restart(cluster):
         connection.execute("DROP TABLE restarted")
         connection.execute(f"RESTORE TABLE restarted FOR SYSTEM_VERSION AS OF {lsn}")
         assert fetch_value(connection, "INSERT INTO restarted DEFAULT VALUES RETURNING id") > 1000
+
+
+def undo_statement(connection, table, sql):
+    lsn = fetch_value(connection, "SELECT fenceline_commit_lsn()")
+    connection.execute(sql)
+    connection.execute(f"RESTORE TABLE {table} FOR SYSTEM_VERSION AS OF {lsn}")
+
+
+def test_restore_undoes_restart_identity(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE emptied (id serial); INSERT INTO emptied DEFAULT VALUES")
+        undo_statement(connection, "emptied", "TRUNCATE emptied RESTART IDENTITY")
+        assert fetch_value(connection, "INSERT INTO emptied DEFAULT VALUES RETURNING id") > 1
+
+
+def test_restored_default_follows_a_renamed_sequence(cluster):
+    with cluster.connect() as connection:
+        connection.execute(
+            "CREATE SEQUENCE ids START 100; CREATE TABLE renamed (id int DEFAULT nextval('ids'))"
+        )
+        undo_statement(
+            connection, "renamed", "ALTER SEQUENCE ids RENAME TO old_ids; CREATE SEQUENCE ids"
+        )
+        assert fetch_value(connection, "INSERT INTO renamed DEFAULT VALUES RETURNING id") >= 100
+
+
+def test_restore_does_not_copy_a_disowned_sequence(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE disowned (id serial)")
+        undo_statement(connection, "disowned", "ALTER SEQUENCE disowned_id_seq OWNED BY NONE")
+        value = fetch_value(connection, "SELECT nextval('disowned_id_seq')")
+        assert fetch_value(connection, "INSERT INTO disowned DEFAULT VALUES RETURNING id") > value
+
+
+def test_restore_replaces_the_sequence_of_a_recreated_table(cluster):
+    with cluster.connect() as connection:
+        creation = "CREATE TABLE recreated (id serial)"
+        connection.execute(creation)
+        undo_statement(connection, "recreated", f"DROP TABLE recreated; {creation}")
+        connection.execute("SELECT setval(pg_get_serial_sequence('recreated', 'id'), 500)")
+        assert fetch_value(connection, "INSERT INTO recreated DEFAULT VALUES RETURNING id") > 500

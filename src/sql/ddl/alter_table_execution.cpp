@@ -271,6 +271,7 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
     CO_RETURN_IF_ERROR(co_await std::visit(start_action, *action));
     if (partition) CO_RETURN_IF_ERROR(check_partition_columns(*action, editor, *partition));
   }
+  CO_RETURN_IF_ERROR(co_await check_partition_table_names(environment.context, editor));
   editor.finish();
   co_return Status();
 }

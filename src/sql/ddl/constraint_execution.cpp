@@ -32,8 +32,7 @@ Task<Status> validate_rows(const Environment& environment, const TableEditor& ed
   co_return co_await validate_check(environment.context, editor.get_name(), table, check);
 }
 
-Task<Status> add_not_null(Environment& environment, TableEditor& editor,
-                          const Constraint& constraint) {
+Task<Status> add_not_null(TableEditor& editor, const Constraint& constraint) {
   CO_ASSIGN_OR_RETURN(ColumnDefinition* const column, editor.find_column(constraint.columns[0]));
   if (!constraint.name.empty()) {
     const Result<TableConstraint> other = find_constraint(editor, constraint.name);
@@ -41,16 +40,12 @@ Task<Status> add_not_null(Environment& environment, TableEditor& editor,
       co_return check_name_unused(editor, constraint.name);
     column->not_null_name = constraint.name;
   }
-  if (!column->is_nullable) co_return Status();
-  const CheckDefinition check{.expression = "$1 IS NOT NULL", .columns = {column->id}};
-  Status status = co_await validate_rows(environment, editor, check);
+  if (column->is_nullable && editor.has_rows()) {
+    const auto rows = std::make_shared<const TableVersion>(editor.make_version());
+    CO_RETURN_IF_ERROR(co_await editor.validate_not_null(rows, *column));
+  }
   column->is_nullable = false;
-  if (status || status.error().code != ErrorCode::kCheckViolation) co_return status;
-  const QualifiedName& table = editor.get_name();
-  co_return add_subject(
-      make_error(ErrorCode::kNotNullViolation,
-                 "column \"{}\" of relation \"{}\" contains null values", column->name, table.name),
-      {table.schema, table.name, column->name});
+  co_return Status();
 }
 
 std::string choose_check_name(const TableEditor& editor, const CheckDefinition& check) {
@@ -91,7 +86,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const C
   if (action.is_not_valid)
     co_return make_error(ErrorCode::kFeatureNotSupported,
                          "NOT VALID is supported only for CHECK constraints");
-  if (action.kind == kNotNull) co_return co_await add_not_null(environment, editor, action);
+  if (action.kind == kNotNull) co_return co_await add_not_null(editor, action);
   CO_RETURN_IF_ERROR(check_key_name(editor, action.name));
   if (action.kind == kPrimaryKey)
     co_return co_await editor.set_primary_key(action.name, action.columns);

@@ -86,9 +86,15 @@ Task<Result<bool>> lock_unused_table_name(StatementContext& context, QualifiedNa
 Task<Result<std::optional<TableState>>> lock_parent_table(StatementContext& context,
                                                           const TableName& name,
                                                           std::uint8_t privileges);
+/// Makes the partition `name` of `parent` a partition table. The caller has locked that name.
+void name_partition_table(TableEditor& parent, const std::string& name);
 /// Lists the partition tables whose names begin with `old_name`, which their parent had.
 Task<Status> list_partition_tables(Environment& environment, TableEditor& editor,
                                    const QualifiedName& old_name);
+/// Call it before `editor.finish()`. Errors: kDuplicateTable if a partition of `editor` would take
+/// the name of another table's partition table.
+Task<Status> check_partition_table_names(const StatementContext& context,
+                                         const TableEditor& editor);
 /// A partition has the definition of its `parent`, so a statement on it may only repeat a part of
 /// that, as those of pg_dump do. Errors: kFeatureNotSupported.
 Task<Status> check_repeated_action(Environment& environment, const TableState& parent,

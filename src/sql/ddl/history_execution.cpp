@@ -3,6 +3,7 @@
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/dialect/as_of_evaluation.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 #include "sql/query/past_tables.h"
 #include "sql/query/privileges.h"
 #include "sql/query/table_locking.h"
@@ -27,6 +28,29 @@ TableState remove_partitions(TableState table) {
   return table;
 }
 
+/// Makes the restored partitions tables again, where they were tables and their names are free.
+Task<Status> restore_partition_tables(Environment& environment, const RestoreTable& statement,
+                                      TableEditor& editor, const TableState& past) {
+  const TableDefinition& definition = editor.get_definition();
+  const auto replaced = environment.get_transaction().get_write_set().find_version(editor.get_id());
+  for (std::size_t index = 0; index < editor.get_partitions().size(); ++index) {
+    const std::string name(editor.get_partitions().get_view(index).name);
+    if (statement.partition_name.value_or(name) != name ||
+        !is_partition_table(past.entry.name.name, *past.version->definition, name) ||
+        is_partition_table(editor.get_name().name, definition, name)) {
+      continue;
+    }
+    bool is_free =
+        replaced && is_partition_table(editor.get_name().name, *replaced->definition, name);
+    if (!is_free) {
+      const QualifiedName full_name{editor.get_name().schema, name};
+      CO_ASSIGN_OR_RETURN(is_free, co_await lock_unused_table_name(environment.context, full_name));
+    }
+    if (is_free) name_partition_table(editor, name);
+  }
+  co_return co_await check_partition_table_names(environment.context, editor);
+}
+
 Task<Status> restore_as_new_table(Environment& environment, const RestoreTable& statement,
                                   const TableState& past, const CatalogSnapshot& past_snapshot) {
   const Lsn lsn = past_snapshot.get_lsn();
@@ -37,6 +61,9 @@ Task<Status> restore_as_new_table(Environment& environment, const RestoreTable& 
   CO_RETURN_IF_ERROR(co_await editor->restore_table(restored, lsn));
   if (statement.partition_name)
     CO_RETURN_IF_ERROR(co_await editor->restore_partition(past, lsn, *statement.partition_name));
+  // The names stay with the source of a clone.
+  if (editor->get_name() == past.entry.name || editor->get_name().schema != past.entry.name.schema)
+    CO_RETURN_IF_ERROR(co_await restore_partition_tables(environment, statement, *editor, past));
   CO_ASSIGN_OR_RETURN(const TableState table, co_await finish_relation(environment, *editor));
   TableEditor owner = environment.make_editor(table);
   CO_RETURN_IF_ERROR(co_await restore_owned_sequences(environment, owner, past, past_snapshot));
@@ -74,6 +101,7 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
                                ? editor.restore_partition(past, lsn, *statement.partition_name)
                                : editor.restore_table(past, lsn);
     CO_RETURN_IF_ERROR(co_await std::move(restore));
+    CO_RETURN_IF_ERROR(co_await restore_partition_tables(environment, statement, editor, past));
     if (!statement.partition_name)
       CO_RETURN_IF_ERROR(
           co_await restore_owned_sequences(environment, editor, past, past_snapshot));

@@ -15,11 +15,7 @@ Task<Status> add_partition_table(Environment& environment, TableEditor& parent,
                          "a partition in another schema than that of its table is not supported");
   partition.name = name.name;
   CO_RETURN_IF_ERROR(co_await add_partition(environment, parent, partition));
-  if (name.name.starts_with(parent.get_name().name)) {
-    parent.edit_definition().has_partition_tables = true;
-  } else {
-    parent.edit_definition().listed_partition_tables.insert(name.name);
-  }
+  name_partition_table(parent, name.name);
   co_return Status();
 }
 
@@ -109,6 +105,39 @@ Task<Result<std::optional<TableState>>> lock_parent_table(StatementContext& cont
   }
 }
 
+void name_partition_table(TableEditor& parent, const std::string& name) {
+  if (name.starts_with(parent.get_name().name)) {
+    parent.edit_definition().has_partition_tables = true;
+  } else {
+    parent.edit_definition().listed_partition_tables.insert(name);
+  }
+}
+
+Task<Status> check_partition_table_names(const StatementContext& context,
+                                         const TableEditor& editor) {
+  if (!editor.get_definition().has_partition_tables) co_return Status();
+  const QualifiedName& name = editor.get_name();
+  const PartitionMap& partitions = editor.get_partitions();
+  // A name belongs to the parent with the longest name, so only one with a prefix can lose it.
+  bool has_shorter_table = false;
+  for (TableName prefix{name.schema, name.name}; !has_shorter_table && prefix.name.size() > 1;) {
+    prefix.name.pop_back();
+    has_shorter_table = find_table(context, prefix) != nullptr;
+  }
+  for (std::size_t index = 0; has_shorter_table && index < partitions.size(); ++index) {
+    const TableName partition{name.schema, std::string(partitions.get_view(index).name)};
+    if (!partition.name.starts_with(name.name)) continue;
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, partition));
+    if (parent && parent->name.size() < name.name.size() &&
+        find_relation(context, partition) == nullptr) {
+      co_return make_error(ErrorCode::kDuplicateTable,
+                           R"(relation "{}" already exists, as a partition of table "{}")",
+                           partition.name, parent->name);
+    }
+  }
+  co_return Status();
+}
+
 Task<Status> list_partition_tables(Environment& environment, TableEditor& editor,
                                    const QualifiedName& old_name) {
   TableDefinition& definition = editor.edit_definition();
@@ -132,6 +161,7 @@ Task<Status> execute(Environment& environment, const CreatePartition& statement)
   TableEditor editor = environment.make_editor(*parent);
   CO_RETURN_IF_ERROR(
       co_await add_partition_table(environment, editor, table->get_name(), statement.partition));
+  CO_RETURN_IF_ERROR(co_await check_partition_table_names(environment.context, editor));
   editor.finish();
   co_return Status();
 }

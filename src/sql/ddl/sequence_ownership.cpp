@@ -87,15 +87,17 @@ Task<Status> drop_sequences(Environment& environment,
 
 }  // namespace
 
+const TableEntry* find_relation_by_id(const StatementContext& context, TableId id) {
+  const WriteSet& write_set = context.transaction->get_write_set();
+  if (!write_set.is_open(id)) return context.snapshot->find_table(id);
+  const std::optional<TableState>& current = write_set.get_table(id).current;
+  return current ? &current->entry : nullptr;
+}
+
 Task<Result<std::optional<TableState>>> lock_relation_by_id(Environment& environment, TableId id) {
   // The relation can be renamed during the wait.
   while (true) {
-    const WriteSet& write_set = environment.get_transaction().get_write_set();
-    const TableEntry* entry = environment.context.snapshot->find_table(id);
-    if (write_set.is_open(id)) {
-      const std::optional<TableState>& current = write_set.get_tables().at(id).current;
-      entry = current ? &current->entry : nullptr;
-    }
+    const TableEntry* entry = find_relation_by_id(environment.context, id);
     if (entry == nullptr) co_return std::nullopt;
     const TableName name{entry->name.schema, entry->name.name};
     CO_ASSIGN_OR_RETURN(auto relation, co_await lock_relation(environment.context, name, 0));
@@ -145,15 +147,15 @@ Task<Status> drop_relations(Environment& environment, std::set<TableId> relation
   co_return co_await drop_sequences(environment, sequences, is_cascading, nullptr);
 }
 
-Task<Status> drop_unused_sequences(Environment& environment, TableEditor& table,
-                                   bool is_cascading) {
+Task<Status> drop_unused_sequences(Environment& environment, TableEditor& table, bool is_cascading,
+                                   std::set<TableId> replaced) {
   CO_ASSIGN_OR_RETURN(const auto owned, co_await lock_owned_sequences(environment, table));
   const std::vector<ColumnDefinition>& columns = table.get_definition().columns;
   std::map<TableId, TableState> unused;
   for (const TableState& relation : owned) {
     const SequenceDefinition& sequence = *relation.version->definition->sequence;
     const auto column = std::ranges::find(columns, sequence.owning_column, &ColumnDefinition::id);
-    if (column != columns.end() &&
+    if (column != columns.end() && !replaced.contains(relation.entry.id) &&
         (!sequence.is_identity || column->identity != IdentityKind::kNone))
       continue;
     unused.emplace(relation.entry.id, relation);

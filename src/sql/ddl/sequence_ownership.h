@@ -7,6 +7,9 @@
 /// The two links between tables and sequences: a column owns a sequence, and a default names one.
 namespace fenceline::ddl {
 
+/// Includes the changes of the transaction. Returns null for a dropped relation.
+const TableEntry* find_relation_by_id(const StatementContext& context, TableId id);
+
 /// Locks a relation that a statement changes implicitly, without a check of privileges. Returns
 /// nothing if it has been dropped.
 Task<Result<std::optional<TableState>>> lock_relation_by_id(Environment& environment, TableId id);
@@ -24,14 +27,15 @@ Task<Result<std::string>> qualify_sequence_names(const StatementContext& context
 Task<Status> drop_relations(Environment& environment, std::set<TableId> relations,
                             bool is_cascading);
 
-/// Likewise drops the sequences whose column or identity `table` has lost.
-Task<Status> drop_unused_sequences(Environment& environment, TableEditor& table, bool is_cascading);
+/// Likewise drops the sequences whose column or identity `table` has lost, and `replaced`.
+Task<Status> drop_unused_sequences(Environment& environment, TableEditor& table, bool is_cascading,
+                                   std::set<TableId> replaced = std::set<TableId>());
 
 Task<Status> rename_sequence_in_defaults(Environment& environment, const QualifiedName& old_name,
                                          const QualifiedName& new_name);
 
 /// Follows `TableEditor::restore_table` from `past`, a table of `past_snapshot`. `table` exists. It
-/// keeps the sequences that it still owns as they are, and gets a copy of each other one.
+/// keeps its former sequences that still exist, and gets a copy of each other one.
 Task<Status> restore_owned_sequences(Environment& environment, TableEditor& table,
                                      const TableState& past, const CatalogSnapshot& past_snapshot);
 

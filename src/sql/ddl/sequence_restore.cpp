@@ -87,39 +87,78 @@ Task<Result<QualifiedName>> copy_sequence(Environment& environment, TableEditor&
   co_return name;
 }
 
+/// Advances `current` if a RESTART has put it before the counter of `past`, whose values the
+/// restored rows have.
+Task<Status> undo_restart(Environment& environment, const SequenceDefinition& past,
+                          const TableState& current) {
+  TableEditor editor(environment.get_transaction(), current);
+  SequenceDefinition& sequence = editor.edit_definition().sequence.value();
+  if (sequence.counter_id == past.counter_id) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto past_position, co_await read_position(environment.context, past));
+  CO_ASSIGN_OR_RETURN(const auto position, co_await read_position(environment.context, sequence));
+  const Int128 distance = Int128{past_position.value} - position.value;
+  if (sequence.increment > 0 ? distance < 0 : distance > 0) co_return Status();
+  CO_ASSIGN_OR_RETURN(
+      sequence.first_value,
+      co_await find_unused_value(environment.context, sequence, past, current.entry.name.name));
+  sequence.counter_id = generate_random_bytes(sequence.counter_id.size());
+  editor.finish();
+  co_return Status();
+}
+
+/// Returns today's name of the sequence that had `name` in `past_snapshot`, or else `name`.
+std::string find_current_name(const StatementContext& context, const CatalogSnapshot& past_snapshot,
+                              const std::string& name) {
+  const TableName parsed = parse_relation_name(name).value_or(TableName());
+  const TableEntry* entry = past_snapshot.find_relation({parsed.schema, parsed.name});
+  if (entry != nullptr) entry = find_relation_by_id(context, entry->id);
+  return entry != nullptr ? quote_qualified_name(entry->name) : name;
+}
+
 }  // namespace
 
 Task<Status> restore_owned_sequences(Environment& environment, TableEditor& table,
                                      const TableState& past, const CatalogSnapshot& past_snapshot) {
   CO_ASSIGN_OR_RETURN(const auto owned, co_await lock_owned_sequences(environment, table));
-  std::map<std::string, std::string> new_names;
+  std::map<std::string, std::string> copy_names;
+  std::set<TableId> replaced_sequences;
   for (const TableId id : past.version->definition->owned_sequences) {
     const TableEntry* entry = past_snapshot.find_table(id);
     if (entry == nullptr) continue;
-    TableState sequence{*entry};
-    CO_ASSIGN_OR_RETURN(sequence.version, co_await environment.context.catalog->load_table(
+    TableState relation{*entry};
+    CO_ASSIGN_OR_RETURN(relation.version, co_await environment.context.catalog->load_table(
                                               *entry, environment.context.interruption.get()));
-    if (sequence.version->definition->sequence.value().owning_table != past.entry.id) continue;
+    const SequenceDefinition& sequence = relation.version->definition->sequence.value();
+    if (sequence.owning_table != past.entry.id) continue;
     const auto current =
         std::ranges::find(owned, id, [](const auto& state) { return state.entry.id; });
-    QualifiedName name;
     if (current != owned.end()) {
-      name = current->entry.name;
-    } else {
-      CO_ASSIGN_OR_RETURN(
-          name, co_await copy_sequence(environment, table, sequence, past_snapshot.get_lsn(),
-                                       table.get_name() == past.entry.name));
+      CO_RETURN_IF_ERROR(co_await undo_restart(environment, sequence, *current));
+      continue;
     }
-    new_names[quote_qualified_name(entry->name)] = quote_qualified_name(name);
+    // After OWNED BY NONE, a copy would repeat the values that other tables still take.
+    if (table.get_id() == past.entry.id && find_relation_by_id(environment.context, id) != nullptr)
+      continue;
+    CO_ASSIGN_OR_RETURN(
+        const QualifiedName name,
+        co_await copy_sequence(environment, table, relation, past_snapshot.get_lsn(),
+                               table.get_name() == past.entry.name));
+    copy_names[quote_qualified_name(entry->name)] = quote_qualified_name(name);
+    for (const TableState& other : owned) {
+      if (other.version->definition->sequence.value().owning_column == sequence.owning_column)
+        replaced_sequences.insert(other.entry.id);
+    }
   }
   const auto rename = [&](const std::string& name) {
-    return new_names.contains(name) ? new_names.at(name) : name;
+    return copy_names.contains(name) ? copy_names.at(name)
+                                     : find_current_name(environment.context, past_snapshot, name);
   };
   for (ColumnDefinition& column : table.edit_definition().columns) {
     if (!column.default_expression.empty())
       column.default_expression = replace_sequence_names(column.default_expression, rename);
   }
-  co_return co_await drop_unused_sequences(environment, table, false);
+  co_return co_await drop_unused_sequences(environment, table, false,
+                                           std::move(replaced_sequences));
 }
 
 }  // namespace fenceline::ddl

@@ -2,6 +2,7 @@
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
 #include "sql/query/system_definition.h"
 #include "sql/query/table_locking.h"
@@ -70,7 +71,9 @@ Task<Status> add_element(Environment&, TableEditor&, TableAdditions& additions,
 Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdditions& additions,
                          const LikeClause& like) {
   const StatementContext& context = environment.context;
-  CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, like.source));
+  CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, like.source));
+  CO_ASSIGN_OR_RETURN(const TableEntry* entry,
+                      resolve_table(context, parent.value_or(like.source)));
   CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
   const TableDefinition& source = *version->definition;
   CO_RETURN_IF_ERROR(

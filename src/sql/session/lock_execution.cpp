@@ -1,6 +1,7 @@
 #include "sql/session/lock_execution.h"
 
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
 #include "sql/query/table_locking.h"
 #include "sql/session/session_state.h"
@@ -44,8 +45,15 @@ Task<Status> execute_lock(SessionState& session, const utility::LockTables& stat
   CO_ASSIGN_OR_RETURN(const auto writer, transaction.get_writer(kCommand));
   context.transaction = writer.get();
   const RelationLock lock{statement.mode, true, statement.wait_policy};
-  for (const TableName& name : statement.tables)
-    CO_RETURN_IF_ERROR(co_await lock_named_table(context, name, lock));
+  for (const TableName& name : statement.tables) {
+    CO_ASSIGN_OR_RETURN(auto parent, co_await find_parent_table(context, name));
+    // The partition can be detached during the wait.
+    for (std::optional<TableName> locked; locked != parent.value_or(name);) {
+      locked = parent.value_or(name);
+      CO_RETURN_IF_ERROR(co_await lock_named_table(context, *locked, lock));
+      CO_ASSIGN_OR_RETURN(parent, co_await find_parent_table(context, name));
+    }
+  }
   // The lease may have ended during a wait, before this server has read the takeover.
   co_return co_await writer->get_dependencies().wait_before_reply(
       reply::HeldLocks{context.settings->replay_timeout});
