@@ -108,17 +108,17 @@ def kill_primary_at_each_request(workload, writer, prepare_change, action, metho
 
 
 @pytest.mark.slow
-def test_primary_killed_at_each_store_request_leaves_old_or_new(start_workload):
+@pytest.mark.parametrize("prepare", PREPARATIONS)
+def test_primary_killed_at_each_store_request_leaves_old_or_new(start_workload, prepare):
     workload = start_workload("--lease-period=600ms", "--checkpoint-interval=16", replicas=1)
     deployment, writer = workload.cluster, workload.create_writer()
     workload.start_readers()
-    for prepare in PREPARATIONS:
-        outcomes_before = kill_primary_at_each_request(workload, writer, prepare, "hold_before")
-        outcomes_after = kill_primary_at_each_request(workload, writer, prepare, "hold_after")
-        # A change writes at least a version object, an INTENT and a COMMIT.
-        assert min(len(outcomes_before), len(outcomes_after)) >= 3
-        assert Outcome.UNKNOWN_DISCARDED in outcomes_before
-        assert Outcome.UNKNOWN_APPLIED in outcomes_after
+    outcomes_before = kill_primary_at_each_request(workload, writer, prepare, "hold_before")
+    outcomes_after = kill_primary_at_each_request(workload, writer, prepare, "hold_after")
+    # A change writes at least a version object, an INTENT and a COMMIT.
+    assert min(len(outcomes_before), len(outcomes_after)) >= 3
+    assert Outcome.UNKNOWN_DISCARDED in outcomes_before
+    assert Outcome.UNKNOWN_APPLIED in outcomes_after
     workload.check_history()
 
     for candidate in deployment.candidates:
