@@ -15,6 +15,7 @@
 #include "cli/option_sources.h"
 #include "common/resource_limits.h"
 #include "server/server_options.h"
+#include "sql/query/database_name.h"
 
 namespace fenceline {
 namespace {

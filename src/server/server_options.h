@@ -12,7 +12,6 @@
 namespace fenceline {
 
 /// The only database of a cluster, and its first superuser.
-inline constexpr std::string_view kDatabaseName = "fenceline";
 inline constexpr std::string_view kAdministratorName = "admin";
 inline constexpr const char* kAdministratorPasswordVariable = "FENCELINE_ADMIN_PASSWORD";
 inline constexpr const char* kHttpPasswordVariable = "FENCELINE_HTTP_PASSWORD";

@@ -15,6 +15,7 @@
 #include "pgwire/backend_messages.h"
 #include "server/client_handshake.h"
 #include "server/query_handler.h"
+#include "sql/query/database_name.h"
 #include "sql/query/setting_values.h"
 #include "sql/session/login.h"
 

@@ -71,8 +71,9 @@ Task<Status> drop_schema_tables(Environment& environment, const std::string& sch
     }
     std::set<TableId> relations;
     for (const TableName& name : names) {
-      CO_ASSIGN_OR_RETURN(const auto relation, co_await environment.lock_owned_relation(
-                                                   name, RelationKinds::kTableOrSequence, true));
+      CO_ASSIGN_OR_RETURN(const auto relation,
+                          co_await environment.lock_owned_relation(
+                              name, RelationKinds::kTableViewOrSequence, true));
       if (relation) relations.insert(relation->entry.id);
     }
     CO_RETURN_IF_ERROR(co_await drop_relations(environment, relations, true));
@@ -201,7 +202,7 @@ Task<Status> change_table_privileges(Environment& environment, const ChangePrivi
     return table.second.version->definition->sequence.has_value() != statement.is_on_sequences;
   });
   const RelationKinds kinds =
-      statement.is_on_sequences ? RelationKinds::kSequence : RelationKinds::kTableOrSequence;
+      statement.is_on_sequences ? RelationKinds::kSequence : RelationKinds::kTableViewOrSequence;
   for (const TableName& name : statement.tables) {
     CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_relation(name, kinds));
     tables.emplace(table->entry.id, *table);

@@ -251,8 +251,11 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
                std::holds_alternative<SetOwner>(action);
       });
   RelationKinds kinds =
-      applies_to_sequence ? RelationKinds::kTableOrSequence : RelationKinds::kTable;
+      applies_to_sequence ? RelationKinds::kTableViewOrSequence : RelationKinds::kTable;
+  if (std::ranges::all_of(statement.actions, holds_any<RenameColumn>))
+    kinds = RelationKinds::kTableOrView;
   if (statement.is_sequence) kinds = RelationKinds::kSequence;
+  if (statement.is_view) kinds = RelationKinds::kView;
   CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_relation(
                                             statement.name, kinds, statement.if_exists));
   if (!table) co_return Status();

@@ -73,9 +73,10 @@ constexpr auto add_constraint = build<Constraint>(
     ("add"_k >> make_terminal(consume_table_constraint)[store_node]) |
     ("alter"_k >> -"column"_k >> identifier[append(&Constraint::columns)] >> "set not null"_k));
 
-constexpr auto drop_constraint =
-    build<DropConstraint>("drop constraint"_k >> flag("if exists"_k, &DropConstraint::if_exists) >>
-                          identifier[store(&DropConstraint::name)] >> -"cascade|restrict"_k);
+constexpr auto drop_constraint = build<DropConstraint>(
+    "drop constraint"_k >> flag("if exists"_k, &DropConstraint::if_exists) >>
+    identifier[store(&DropConstraint::name)] >>
+    -("restrict"_k | "cascade"_k[store(&DropConstraint::is_cascading, true)]));
 
 constexpr auto validate_constraint = build<ValidateConstraint>(
     "validate constraint"_k >> identifier[store(&ValidateConstraint::name)]);
@@ -125,10 +126,16 @@ constexpr auto alter_sequence = build<AlterTable>(
     flag("if exists"_k, &AlterTable::if_exists) >> table_name[store(&AlterTable::name)] >>
     choose<AlterAction>(rename_table, set_owner)[append(&AlterTable::actions)]);
 
+constexpr auto alter_view = build<AlterTable>(
+    "alter view"_k[store(&AlterTable::is_view, true)] >>
+    flag("if exists"_k, &AlterTable::if_exists) >> table_name[store(&AlterTable::name)] >>
+    (choose<AlterAction>(rename_table, rename_column, set_owner)[append(&AlterTable::actions)] |
+     unsupported("alter|set schema|set|reset", "ALTER VIEW ... {}")));
+
 }  // namespace
 
 std::optional<AlterTable> consume_alter_table(TokenCursor& cursor) {
-  return choose<AlterTable>(alter_table, alter_sequence).consume(cursor);
+  return choose<AlterTable>(alter_table, alter_sequence, alter_view).consume(cursor);
 }
 
 std::optional<CreatePartition> consume_create_partition(TokenCursor& cursor) {

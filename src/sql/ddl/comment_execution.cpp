@@ -1,4 +1,5 @@
 #include "sql/ddl/ddl_execution.h"
+#include "sql/query/database_name.h"
 #include "sql/query/table_constraints.h"
 
 namespace fenceline::ddl {
@@ -38,15 +39,20 @@ Task<Status> execute(Environment& environment, const SetComment& statement) {
   }
   const auto names = std::span(statement.names)
                          .first(statement.names.size() - (statement.kind == kColumn ? 1 : 0));
-  if (names.empty() || names.size() > (statement.kind == kSchema ? 1 : 2))
+  if (names.empty() || names.size() > (statement.kind == kSchema ? 1 : 3))
     co_return make_error(ErrorCode::kSyntaxError, "the name of the object cannot have {} parts",
                          statement.names.size());
   if (statement.kind == kSchema)
     co_return co_await set_schema_comment(environment, names[0], statement.text);
-  const TableName name{names.size() == 2 ? names[0] : "", names.back()};
+  if (names.size() == 3 && names[0] != kDatabaseName)
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "a cross-database reference is not supported");
+  const TableName name{names.size() > 1 ? names[names.size() - 2] : "", names.back()};
   RelationKinds kinds =
       statement.kind == kSequence ? RelationKinds::kSequence : RelationKinds::kTable;
   if (statement.kind == kIndex) kinds = RelationKinds::kIndex;
+  if (statement.kind == kView) kinds = RelationKinds::kView;
+  if (statement.kind == kColumn) kinds = RelationKinds::kTableOrView;
   CO_ASSIGN_OR_RETURN(const auto relation, co_await environment.lock_owned_relation(name, kinds));
   TableEditor editor(environment.get_transaction(), *relation);
   CO_ASSIGN_OR_RETURN(std::string* const comment, find_target(editor, statement));

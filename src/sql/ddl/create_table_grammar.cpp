@@ -96,7 +96,7 @@ constexpr auto partition_clause =
 constexpr auto create_table = build<CreateTable>(
     "create table"_k >> flag("if not exists"_k, &CreateTable::if_not_exists) >>
     table_name[store(&CreateTable::name)] >>
-    -(unsupported("as|of", "CREATE TABLE {}") | unsupported("( )", "a table without columns")) >>
+    -(unsupported("of", "CREATE TABLE {}") | unsupported("( )", "a table without columns")) >>
     parenthesized(comma_separated(table_element[append(&CreateTable::elements)])) >>
     -partition_clause >>
     -unsupported("inherits|using|with|on commit|tablespace", "CREATE TABLE ... {}"));

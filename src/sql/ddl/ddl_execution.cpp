@@ -1,5 +1,8 @@
 #include "sql/ddl/ddl_execution.h"
 
+#include <absl/functional/overload.h>
+
+#include "sql/ddl/view_dependencies.h"
 #include "sql/dialect/check_constraints.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
@@ -33,9 +36,13 @@ Task<Result<std::optional<TableState>>> Environment::lock_owned_relation(const T
   }
   using enum RelationKinds;
   RelationKinds kind = relation->version->definition->sequence ? kSequence : kTable;
+  if (relation->version->definition->view) kind = kView;
   if (relation->entry.name.name != name.name) kind = kIndex;
-  if (kinds == kind || (kinds == kTableOrSequence && kind != kIndex)) co_return relation;
-  constexpr std::array kDescriptions{"a table", "a sequence", "an index", "a table"};
+  if (kinds == kind || (kinds == kTableViewOrSequence && kind != kIndex) ||
+      (kinds == kTableOrView && (kind == kTable || kind == kView)))
+    co_return relation;
+  constexpr std::array kDescriptions{"a table", "a sequence", "an index",
+                                     "a view",  "a table",    "a table"};
   co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not {}", name,
                        kDescriptions[std::to_underlying(kinds)]);
 }
@@ -49,10 +56,11 @@ TableEditor Environment::make_editor(const TableState& table) const {
 Task<Status> execute_statement(Environment& environment, const Statement& statement) {
   StatementContext& context = environment.context;
   const bool was_superuser = context.authorization->is_superuser;
-  const auto start_execution = [&](const auto& alternative) {
-    return execute(environment, alternative);
-  };
+  const auto start_execution =
+      absl::Overload{[](const CreateTableAs&) -> Task<Status> { std::unreachable(); },
+                     [&](const auto& alternative) { return execute(environment, alternative); }};
   CO_RETURN_IF_ERROR(co_await std::visit(start_execution, statement));
+  CO_RETURN_IF_ERROR(co_await enforce_view_dependencies(environment, statement));
   // A statement with several locks has checked some privileges before its last wait.
   CO_RETURN_IF_ERROR(co_await renew_context(context));
   if (was_superuser && !context.authorization->is_superuser) {

@@ -16,7 +16,14 @@ struct UnfinishedIndex {
   std::string name;
 };
 
-enum class RelationKinds : std::uint8_t { kTable, kSequence, kIndex, kTableOrSequence };
+enum class RelationKinds : std::uint8_t {
+  kTable,
+  kSequence,
+  kIndex,
+  kView,
+  kTableOrView,
+  kTableViewOrSequence
+};
 
 /// What the execution of one statement uses. `context.transaction` is set, and
 /// `context.snapshot` is the newest one at every isolation level.
@@ -117,6 +124,12 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const D
 [[nodiscard]] Status add_check(TableEditor& editor, CheckDefinition check);
 /// `name` is that of an index or of the primary key.
 Task<Status> rename_index(TableEditor& editor, std::string name, std::string new_name);
+
+// view_execution.cpp
+
+Task<Status> execute(Environment& environment, const CreateView& statement);
+/// Disregards the labels that an enum type has gained.
+bool is_same_declared_type(const DataType& left, const DataType& right);
 
 // comment_execution.cpp
 

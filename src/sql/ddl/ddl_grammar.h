@@ -23,6 +23,8 @@ std::optional<Statement> consume_sequence_statement(TokenCursor& cursor);
 std::optional<std::string> consume_user_name(TokenCursor& cursor);
 /// A statement about schemas, users or privileges.
 std::optional<Statement> consume_access_statement(TokenCursor& cursor);
+/// CREATE VIEW or CREATE TABLE AS.
+std::optional<Statement> consume_view_statement(TokenCursor& cursor);
 /// RESTORE TABLE or ALTER TABLE ... PURGE HISTORY.
 std::optional<Statement> consume_history_statement(TokenCursor& cursor);
 

@@ -14,7 +14,8 @@ namespace {
 using namespace grammar;
 
 constexpr auto drop_table =
-    build<DropTable>(("drop table"_k | "drop sequence"_k[store(&DropTable::is_sequence, true)]) >>
+    build<DropTable>(("drop table"_k | "drop sequence"_k[store(&DropTable::is_sequence, true)] |
+                      "drop view"_k[store(&DropTable::is_view, true)]) >>
                      flag("if exists"_k, &DropTable::if_exists) >>
                      comma_separated(table_name[append(&DropTable::names)]) >>
                      -("restrict"_k | "cascade"_k[store(&DropTable::is_cascading, true)]));
@@ -64,10 +65,11 @@ constexpr auto rename_index =
 constexpr std::string_view kUnsupportedObjects =
     "aggregate|cast|collation|constraint trigger|database|default privileges|domain|event trigger|"
     "extension|foreign table|function|global|group|index|language|local|materialized view|operator|"
-    "or replace function|or replace procedure|or replace view|owned|policy|procedure|publication|"
+    "or replace function|or replace procedure|or replace recursive view|or replace temp|or replace "
+    "temporary|owned|policy|procedure|publication|"
     "recursive view|rule|schema|server|statistics|subscription|system|tablespace|"
     "temp table|temporary table|temp|temporary|text search|trigger|type|"
-    "unlogged table|unlogged sequence|view";
+    "unlogged table|unlogged sequence";
 
 constexpr auto make_comment_kind(auto keyword, SetComment::Kind kind) {
   return keyword[store(&SetComment::kind, kind)];
@@ -77,6 +79,7 @@ constexpr auto set_comment = build<SetComment>(
     "comment on"_k >>
     (make_comment_kind("table"_k, SetComment::Kind::kTable) |
      make_comment_kind("sequence"_k, SetComment::Kind::kSequence) |
+     make_comment_kind("view"_k, SetComment::Kind::kView) |
      make_comment_kind("index"_k, SetComment::Kind::kIndex) |
      make_comment_kind("column"_k, SetComment::Kind::kColumn) |
      make_comment_kind("schema"_k, SetComment::Kind::kSchema) |
@@ -88,9 +91,10 @@ constexpr auto set_comment = build<SetComment>(
 
 constexpr auto supported_statement = choose<Statement>(
     make_terminal(consume_history_statement), make_terminal(consume_alter_table),
-    make_terminal(consume_create_table), drop_table, truncate_table, create_index, drop_index,
-    rename_index, attach_index, make_terminal(consume_create_partition), set_comment,
-    make_terminal(consume_sequence_statement), make_terminal(consume_access_statement));
+    make_terminal(consume_view_statement), make_terminal(consume_create_table), drop_table,
+    truncate_table, create_index, drop_index, rename_index, attach_index,
+    make_terminal(consume_create_partition), set_comment, make_terminal(consume_sequence_statement),
+    make_terminal(consume_access_statement));
 
 constexpr auto statement =
     build<Statement>(supported_statement[store_node] |
@@ -116,12 +120,18 @@ std::string_view get_command_tag(const Statement& statement) {
   return std::visit(
       absl::Overload{
           [](const CreateTable&) { return "CREATE TABLE"; },
-          [](const DropTable& drop) { return drop.is_sequence ? "DROP SEQUENCE" : "DROP TABLE"; },
+          [](const DropTable& drop) {
+            return drop.is_view ? "DROP VIEW" : drop.is_sequence ? "DROP SEQUENCE" : "DROP TABLE";
+          },
+          [](const CreateTableAs&) { return "CREATE TABLE AS"; },
+          [](const CreateView&) { return "CREATE VIEW"; },
           [](const TruncateTable&) { return "TRUNCATE TABLE"; },
           [](const CreateIndex&) { return "CREATE INDEX"; },
           [](const DropIndex&) { return "DROP INDEX"; },
           [](const AlterTable& alter) {
-            return alter.is_sequence ? "ALTER SEQUENCE" : "ALTER TABLE";
+            return alter.is_view       ? "ALTER VIEW"
+                   : alter.is_sequence ? "ALTER SEQUENCE"
+                                       : "ALTER TABLE";
           },
           [](const CreateSequence&) { return "CREATE SEQUENCE"; },
           [](const AlterSequence&) { return "ALTER SEQUENCE"; },

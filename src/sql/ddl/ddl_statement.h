@@ -88,12 +88,30 @@ struct CreateTable {
   std::string partition_column;
 };
 
-/// Also DROP SEQUENCE.
+/// The session executes it as a CreateTable and an INSERT.
+struct CreateTableAs {
+  TableName name;
+  bool if_not_exists = false;
+  std::vector<std::string> columns;
+  std::string query;
+  bool has_data = true;
+};
+
+struct CreateView {
+  TableName name;
+  bool is_replacement = false;
+  std::vector<std::string> columns;
+  bool is_security_invoker = false;
+  std::string query;
+};
+
+/// Also DROP SEQUENCE and DROP VIEW.
 struct DropTable {
   std::vector<TableName> names;
   bool if_exists = false;
   bool is_cascading = false;
   bool is_sequence = false;
+  bool is_view = false;
 };
 
 struct TruncateTarget {
@@ -157,6 +175,7 @@ struct DropNotNull {
 struct DropConstraint {
   std::string name;
   bool if_exists = false;
+  bool is_cascading = false;
 };
 
 struct ValidateConstraint {
@@ -251,6 +270,7 @@ struct AlterTable {
   std::vector<AlterAction> actions;
   /// For ALTER SEQUENCE with RENAME TO or OWNER TO.
   bool is_sequence = false;
+  bool is_view = false;
 };
 
 struct CreateSequence {
@@ -266,7 +286,15 @@ struct AlterSequence {
 };
 
 struct SetComment {
-  enum class Kind : std::uint8_t { kTable, kSequence, kIndex, kColumn, kConstraint, kSchema };
+  enum class Kind : std::uint8_t {
+    kTable,
+    kSequence,
+    kIndex,
+    kColumn,
+    kConstraint,
+    kSchema,
+    kView
+  };
 
   Kind kind = Kind::kTable;
   /// The parts of the dotted name. For kConstraint, that of its table.
@@ -334,10 +362,11 @@ struct ChangePrivileges {
   std::vector<std::string> users;
 };
 
-using Statement = std::variant<CreateTable, DropTable, TruncateTable, CreateIndex, DropIndex,
-                               AlterTable, CreateSequence, AlterSequence, RenameIndex,
-                               CreatePartition, AttachIndex, SetComment, CreateSchema, DropSchema,
-                               DefineUser, DropUser, ChangePrivileges, RestoreTable, PurgeHistory>;
+using Statement =
+    std::variant<CreateTable, CreateTableAs, CreateView, DropTable, TruncateTable, CreateIndex,
+                 DropIndex, AlterTable, CreateSequence, AlterSequence, RenameIndex, CreatePartition,
+                 AttachIndex, SetComment, CreateSchema, DropSchema, DefineUser, DropUser,
+                 ChangePrivileges, RestoreTable, PurgeHistory>;
 
 /// True if `first_token` begins a statement for `parse_statement`.
 bool starts_statement(const Token& first_token);

@@ -1,6 +1,7 @@
 #include "history/history_service.h"
 #include "sql/ddl/ddl_execution.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/ddl/view_dependencies.h"
 #include "sql/dialect/as_of_evaluation.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
@@ -17,7 +18,7 @@ Task<Result<TableState>> load_owned_version(const StatementContext& context,
   CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, entry));
   CO_RETURN_IF_ERROR(
       check_privileges(*context.authorization, *version->definition, entry.name.name, kOwnership));
-  if (version->definition->sequence)
+  if (!version->definition->is_table())
     co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", entry.name.name);
   co_return TableState{entry, version};
 }
@@ -105,6 +106,8 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
     if (!statement.partition_name)
       CO_RETURN_IF_ERROR(
           co_await restore_owned_sequences(environment, editor, past, past_snapshot));
+    CO_RETURN_IF_ERROR(
+        co_await check_restored_view_columns(context, *table, editor.get_definition()));
     editor.finish();
   }
   // The source may have got another owner during the waits.

@@ -87,17 +87,10 @@ Task<Status> drop_sequences(Environment& environment,
 
 }  // namespace
 
-const TableEntry* find_relation_by_id(const StatementContext& context, TableId id) {
-  const WriteSet& write_set = context.transaction->get_write_set();
-  if (!write_set.is_open(id)) return context.snapshot->find_table(id);
-  const std::optional<TableState>& current = write_set.get_table(id).current;
-  return current ? &current->entry : nullptr;
-}
-
 Task<Result<std::optional<TableState>>> lock_relation_by_id(Environment& environment, TableId id) {
   // The relation can be renamed during the wait.
   while (true) {
-    const TableEntry* entry = find_relation_by_id(environment.context, id);
+    const TableEntry* entry = find_table_by_id(environment.context, id);
     if (entry == nullptr) co_return std::nullopt;
     const TableName name{entry->name.schema, entry->name.name};
     CO_ASSIGN_OR_RETURN(auto relation, co_await lock_relation(environment.context, name, 0));

@@ -7,9 +7,6 @@
 /// The two links between tables and sequences: a column owns a sequence, and a default names one.
 namespace fenceline::ddl {
 
-/// Includes the changes of the transaction. Returns null for a dropped relation.
-const TableEntry* find_relation_by_id(const StatementContext& context, TableId id);
-
 /// Locks a relation that a statement changes implicitly, without a check of privileges. Returns
 /// nothing if it has been dropped.
 Task<Result<std::optional<TableState>>> lock_relation_by_id(Environment& environment, TableId id);

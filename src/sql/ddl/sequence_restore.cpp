@@ -111,7 +111,7 @@ std::string find_current_name(const StatementContext& context, const CatalogSnap
                               const std::string& name) {
   const TableName parsed = parse_relation_name(name).value_or(TableName());
   const TableEntry* entry = past_snapshot.find_relation({parsed.schema, parsed.name});
-  if (entry != nullptr) entry = find_relation_by_id(context, entry->id);
+  if (entry != nullptr) entry = find_table_by_id(context, entry->id);
   return entry != nullptr ? quote_qualified_name(entry->name) : name;
 }
 
@@ -137,7 +137,7 @@ Task<Status> restore_owned_sequences(Environment& environment, TableEditor& tabl
       continue;
     }
     // After OWNED BY NONE, a copy would repeat the values that other tables still take.
-    if (table.get_id() == past.entry.id && find_relation_by_id(environment.context, id) != nullptr)
+    if (table.get_id() == past.entry.id && find_table_by_id(environment.context, id) != nullptr)
       continue;
     CO_ASSIGN_OR_RETURN(
         const QualifiedName name,

@@ -16,7 +16,7 @@ constexpr std::size_t kMaxExpansionFactor = 64;
 
 std::vector<RequiredValue> find_required_values(const BoundQuery& query) {
   std::vector<RequiredValue> values;
-  if (query.from.size() != 1 || query.from[0]->relation == nullptr) return values;
+  if (query.from.size() != 1 || query.from[0]->kind != BoundFromKind::kTable) return values;
   for (const Bound term : get_conjuncts(query.where)) {
     if (term->kind != BoundKind::kComparison || term->name != "=") continue;
     const Bound column = strip_implicit_cast(term->arguments[0]);
@@ -32,7 +32,7 @@ std::vector<RequiredValue> find_required_values(const BoundQuery& query) {
 
 std::vector<RequiredBound> find_required_bounds(const BoundQuery& query) {
   std::vector<RequiredBound> bounds;
-  if (query.from.size() != 1 || query.from[0]->relation == nullptr) return bounds;
+  if (query.from.size() != 1 || query.from[0]->kind != BoundFromKind::kTable) return bounds;
   for (const Bound term : get_conjuncts(query.where)) {
     if (term->kind != BoundKind::kComparison) continue;
     const Bound column = term->arguments[0];

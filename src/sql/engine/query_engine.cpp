@@ -14,6 +14,8 @@
 #include "sql/engine/write/values_insert.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
+#include "sql/query/sequence_access.h"
+#include "sql/query/view_query.h"
 
 namespace fenceline {
 namespace {
@@ -55,7 +57,7 @@ const SystemView* find_visible_view(const StatementContext& context, const Table
   if (view != nullptr || !name.schema.empty()) return view;
   const TableEntry* table = find_relation(context, name);
   for (const std::string& schema : context.settings->search_path) {
-    const std::string& expanded = schema == "$user" ? context.authorization->identity.user : schema;
+    const std::string& expanded = schema == "$user" ? context.authorization->role_name : schema;
     if (table != nullptr && table->name.schema == expanded) break;
     if (is_system_schema(schema)) view = find_system_view({schema, name.name});
     if (view != nullptr) break;
@@ -99,11 +101,17 @@ class RelationResolver {
     ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context_, table_name));
     const std::shared_ptr<const TableDefinition> definition =
         is_partition ? search->definition : find_definition(*entry);
-    if (!definition) {
-      unloaded_table = entry;
-      return make_error(ErrorCode::kInternal, "the definition of \"{}\" is not loaded", table_name);
+    if (!definition) return request_load(*entry);
+    Relation relation;
+    if (!definition->view) {
+      relation.duckdb_sql = format_scan_call(scan_count_++);
+    } else if (use == RelationUse::kSelect) {
+      ASSIGN_OR_RETURN(relation.view_query, make_view_query(*definition->view, table_name));
+    } else {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "changing or locking rows through the view \"{}\" is not supported",
+                        table_name);
     }
-    Relation relation{format_scan_call(scan_count_++)};
     relation.table = {std::move(table_name), entry->id, definition, get_required_privilege(use)};
     relation.columns.reserve(definition->columns.size());
     for (const ColumnDefinition& column : definition->columns) {
@@ -117,6 +125,26 @@ class RelationResolver {
   std::optional<TableName> possible_partition;
 
  private:
+  std::unexpected<Error> request_load(const TableEntry& entry) {
+    unloaded_table = &entry;
+    return make_error(ErrorCode::kInternal, "the definition of \"{}\" is not loaded",
+                      entry.name.name);
+  }
+
+  Result<std::string> make_view_query(const ViewDefinition& view, const TableName& name) {
+    std::vector<SourceRelation> relations;
+    for (const ViewSource& source : view.sources) {
+      const TableEntry* entry = find_table_by_id(context_, source.table, name.as_of);
+      if (entry == nullptr) {
+        return make_error(ErrorCode::kUndefinedTable,
+                          "relation \"{}\" of view \"{}\" does not exist", source.alias, name);
+      }
+      relations.push_back({quote_qualified_name(entry->name), find_definition(*entry)});
+      if (!relations.back().definition) return request_load(*entry);
+    }
+    return format_view_query(view, relations);
+  }
+
   std::shared_ptr<const TableDefinition> find_definition(const TableEntry& entry) const {
     if (const auto loaded = definitions_.find(&entry); loaded != definitions_.end())
       return loaded->second;
@@ -137,7 +165,7 @@ PlanRelations list_relations(const dialect::BoundStatement& statement) {
     if (const std::optional<TableDependency>& table = relation->table) {
       if (table->privileges != kSelectPrivilege)
         relations.write_target = relations.dependencies.size();
-      relations.sources.emplace_back(relations.dependencies.size());
+      if (!table->definition->view) relations.sources.emplace_back(relations.dependencies.size());
       relations.dependencies.push_back(*table);
     } else if (relation->view_name == nullptr) {
       relations.sources.emplace_back(CheckedRowsSource());
@@ -198,7 +226,9 @@ Task<Result<BoundStatementPointer>> QueryEngine::bind_statement(
         is_inline ? kMaxInlineBindingCost : kMaxBindingCost,
         [&](TableName name) {
           return resolver.resolve_relation(std::move(name), RelationUse::kSelect);
-        }};
+        },
+
+        context.records_names};
     const auto bind = [&] { return dialect::bind_statement(sql, binding); };
     const auto bind_guarded = [&] {
       return call_guarded("planning", context.interruption.get(), bind);

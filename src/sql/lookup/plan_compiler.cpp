@@ -6,6 +6,7 @@
 #include "sql/lookup/access_path.h"
 #include "sql/lookup/owner_totals.h"
 #include "sql/lookup/plan.h"
+#include "sql/lookup/view_merging.h"
 
 namespace fenceline::lookup {
 namespace {
@@ -621,7 +622,8 @@ class PlanCompiler final : public ExpressionCompiler {
 StatementPlan compile_plan(const dialect::BoundStatement& statement) {
   StatementPlan result;
   PlanCompiler compiler(statement, result);
-  result.root = compiler.compile_query(*statement.query);
+  dialect::Arena arena;
+  result.root = compiler.compile_query(merge_views(statement, arena));
   result.memory_size = compiler.memory_size;
   return result;
 }

@@ -58,7 +58,7 @@ SharedLookupEntry::SharedLookupEntry(MemoryTier& memory, std::string_view sql,
     return;
   }
   append_sized_bytes(key_, sql);
-  append_sized_bytes(key_, context.authorization->identity.user);
+  append_sized_bytes(key_, context.authorization->role_name);
   append_sized_bytes(key_, context.settings->time_zone_name);
   append_varint(key_, declared_types.size());
   for (const DataType& type : declared_types) append_sized_bytes(key_, fmt::to_string(type));

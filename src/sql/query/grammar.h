@@ -136,10 +136,8 @@ constexpr auto flag(auto phrase, auto field) { return -phrase[store(field, true)
 /// Parses all of `tokens`, which are those of `sql`, with the nonterminal `parser`.
 template <typename Parser>
 Result<typename Parser::attribute_type> parse_all(const Parser& parser, std::string_view sql,
-                                                  std::span<const Token> tokens,
-                                                  std::string_view database = {}) {
+                                                  std::span<const Token> tokens) {
   TokenCursor cursor(sql, tokens);
-  cursor.database = database;
   auto node = parser.consume(cursor);
   RETURN_IF_ERROR(cursor.finish(node.has_value()));
   return *std::move(node);

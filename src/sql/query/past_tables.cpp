@@ -51,6 +51,8 @@ Task<Result<std::shared_ptr<const TableVersion>>> PastTables::load_version(
                       co_await context.catalog->load_table(entry, context.interruption.get()));
   TableDefinition definition = *stored->definition;
   copy_access_rules(newest ? *newest->definition : TableDefinition(), definition);
+  // A grant on a view covers only what its present query shows.
+  if (newest && newest->definition->view != definition.view) definition.grants.clear();
   const auto version = std::make_shared<TableVersion>(*stored);
   version->definition = std::make_shared<TableDefinition>(std::move(definition));
   const std::scoped_lock lock(mutex_);

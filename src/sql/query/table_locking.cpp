@@ -72,7 +72,7 @@ Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
   CO_ASSIGN_OR_RETURN(std::optional<TableState> table,
                       co_await lock_relation(context, name, privileges, lock));
   if (!table) co_return make_undefined_table_error(name);
-  if (table->entry.name.name != name.name || table->version->definition->sequence)
+  if (table->entry.name.name != name.name || !table->version->definition->is_table())
     co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name);
   co_return *std::move(table);
 }

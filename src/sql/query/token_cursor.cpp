@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/query/database_name.h"
+
 namespace fenceline {
 namespace {
 
@@ -124,7 +126,11 @@ std::optional<TableName> TokenCursor::consume_table_name() {
   if (!accept(".")) return TableName{"", *std::move(first)};
   std::optional<std::string> second = consume_label();
   if (!second) return std::nullopt;
-  if (accept(".")) return fail_as_unsupported("a database name in a table name");
+  if (accept(".")) {
+    if (first != kDatabaseName) return fail_as_unsupported("a cross-database reference");
+    first = std::exchange(second, consume_label());
+    if (!second) return std::nullopt;
+  }
   return TableName{*std::move(first), *std::move(second)};
 }
 

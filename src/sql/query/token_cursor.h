@@ -89,8 +89,6 @@ class TokenCursor {
 
   const Token* position;
   const Token* const end;
-  /// The only database that a table name can have.
-  std::string_view database;
 
  protected:
   /// The token of the error that `finish(false)` returns.

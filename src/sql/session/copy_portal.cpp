@@ -147,9 +147,10 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
           co_await check_definition_current(context_, copy_.table, kSelectPrivilege));
     CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(context_, entry));
     const TableDefinition& definition = *table->definition;
-    if (definition.sequence)
-      co_return make_error(ErrorCode::kWrongObjectType, "cannot copy from sequence \"{}\"",
-                           copy_.table);
+    if (!definition.is_table())
+      co_return make_error(
+          ErrorCode::kWrongObjectType,
+          "cannot copy from \"{}\", which is not a table; use COPY (SELECT ...) TO", copy_.table);
     CO_RETURN_IF_ERROR(
         check_privileges(*context_.authorization, definition, copy_.table.name, kSelectPrivilege));
     CO_ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy_, definition));

@@ -48,9 +48,9 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
 
   for (const TableDependency& table : plan_->get_table_dependencies()) {
     if (context.latest_snapshot)
-      CO_RETURN_IF_ERROR(co_await check_definition_current(context, table.name, table.privileges));
-    CO_RETURN_IF_ERROR(check_privileges(*context.authorization, *table.definition, table.name.name,
-                                        table.privileges));
+      CO_RETURN_IF_ERROR(co_await check_definition_current(
+          context, table.name, table.view_owner ? 0 : table.privileges));
+    CO_RETURN_IF_ERROR(check_privileges(*context.authorization, table));
   }
   if (!context.transaction && !context.past_tables) validated_lsn_ = context.snapshot->get_lsn();
   co_return Status();

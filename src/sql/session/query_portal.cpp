@@ -214,8 +214,7 @@ Task<Status> QueryPortal::execute_write() {
   // The user may have changed during a wait for rows.
   CO_RETURN_IF_ERROR(co_await renew_context(context_));
   for (const TableDependency& table : plan_->get_table_dependencies())
-    CO_RETURN_IF_ERROR(check_privileges(*context_.authorization, *table.definition, table.name.name,
-                                        table.privileges));
+    CO_RETURN_IF_ERROR(check_privileges(*context_.authorization, table));
   CommitDependencies& dependencies = writer_->get_dependencies();
   if (kind == QueryKind::kSelect)
     co_return co_await dependencies.wait_before_reply(

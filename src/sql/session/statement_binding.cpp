@@ -12,6 +12,7 @@
 #include "sql/session/index_build_wait.h"
 #include "sql/session/query_portal.h"
 #include "sql/session/session_state.h"
+#include "sql/session/table_from_query.h"
 #include "sql/session/utility_execution.h"
 
 namespace fenceline {
@@ -150,6 +151,25 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   co_return CommandResult{std::string(tag)};
 }
 
+Task<Result<CommandResult>> execute_create_table_as(SessionState& session,
+                                                    const ddl::CreateTableAs& command,
+                                                    const PreparedStatement& statement,
+                                                    std::vector<Value> parameters) {
+  const std::string tag = "CREATE TABLE AS";
+  CO_RETURN_IF_ERROR(session.transaction.check_writable(tag));
+  CO_ASSIGN_OR_RETURN(const ddl::Statement creation,
+                      co_await describe_new_table(session, command, statement));
+  const std::size_t notice_count = session.notices.size();
+  CO_RETURN_IF_ERROR(co_await execute_ddl(session, creation));
+  // Only IF NOT EXISTS adds a notice, when it skips the table.
+  if (session.notices.size() > notice_count || !command.has_data) co_return CommandResult{tag};
+  co_return co_await fill_new_table(session, command, statement, std::move(parameters));
+}
+
+const ddl::CreateTableAs* find_create_table_as(const StatementBody* body) {
+  return std::get_if<ddl::CreateTableAs>(std::get_if<ddl::Statement>(body));
+}
+
 Task<Result<CommandResult>> execute_empty_statement() { co_return CommandResult(); }
 
 void record_tables(SessionState& session, const PlannedQuery& query,
@@ -187,6 +207,11 @@ Task<Result<StatementPointer>> prepare_new_statement(SessionState& session, std:
     CO_RETURN_IF_ERROR(co_await plan_statement(session, *query, *statement));
     session.statement_cache.insert(statement, std::move(parameter_types),
                                    get_memory_size(*statement));
+  } else if (const ddl::CreateTableAs* creation = find_create_table_as(body.get())) {
+    CO_ASSIGN_OR_RETURN(
+        const auto source,
+        co_await prepare_nested_query(session, creation->query, std::move(parameter_types)));
+    statement->parameter_types = source->parameter_types;
   } else if (const auto* command = std::get_if<utility::Statement>(body.get())) {
     CO_ASSIGN_OR_RETURN(statement->result_columns, describe_utility(session, *command));
     if (const auto* cursor = std::get_if<utility::DeclareCursor>(command)) {
@@ -212,6 +237,11 @@ Task<Result<PortalPointer>> bind_command(SessionState& session, StatementPointer
   }
   if (const auto* copy = std::get_if<CopyStatement>(body))
     co_return make_copy_portal(session, statement, *copy);
+  if (const ddl::CreateTableAs* creation = find_create_table_as(body)) {
+    co_return std::make_shared<CommandPortal>(
+        session, statement, statement->result_columns,
+        execute_create_table_as(session, *creation, *statement, std::move(parameters)));
+  }
   if (const auto* definition = std::get_if<ddl::Statement>(body)) {
     co_return std::make_shared<CommandPortal>(session, statement, statement->result_columns,
                                               execute_ddl(session, *definition));

@@ -42,6 +42,8 @@ struct Relation {
   const QualifiedName* view_name = nullptr;
   /// If not empty, the SELECT that defines the relation, which is bound in its place.
   std::string view_query;
+  /// The value of the column `tableoid`, which only a catalog with a fixed OID has, or 0.
+  std::uint32_t catalog_oid = 0;
 };
 
 /// kMerge is only the kind of a statement, whose target is resolved for each of its actions.
@@ -90,8 +92,6 @@ struct BindingContext {
   std::size_t max_cost = kMaxBindingCost;
   /// Like `resolve_relation`, for a name with an AS OF clause. May be empty.
   std::function<Result<Relation>(TableName)> resolve_past_relation;
-  /// The only database that a table name can have.
-  std::string_view database;
   /// Whether to fill in `BoundStatement::names`.
   bool records_names = false;
 };

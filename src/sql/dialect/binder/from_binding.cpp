@@ -4,9 +4,11 @@
 
 #include "sql/dialect/binder/binding.h"
 #include "sql/dialect/binder/monitoring_functions.h"
+#include "sql/dialect/binder/view_binding.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/as_of_grammar.h"
 #include "sql/dialect/parser/grammar.h"
+#include "sql/query/database_name.h"
 #include "sql/query/partition_tables.h"
 
 namespace fenceline::dialect {
@@ -52,19 +54,42 @@ Result<Relation> resolve_past_relation(Binder& binder, const FromItem& item, Rel
       {std::string(item.schema), std::string(item.name), std::string(item.as_of->text)});
 }
 
+/// A table of a view is read at the view's position, and with the privileges of its owner.
+Result<Relation> resolve_view_source(Binder& binder, const FromItem& item) {
+  const TableDependency& view = *binder.open_views.back()->table;
+  Result<Relation> relation = binder.context.resolve_past_relation(
+      {std::string(item.schema), std::string(item.name), view.name.as_of});
+  if (relation && relation->table && !view.definition->view->is_security_invoker)
+    relation->table->view_owner = view.definition->owner;
+  return relation;
+}
+
+Result<Relation> resolve_name(Binder& binder, const FromItem& item, RelationUse use) {
+  if (!binder.open_views.empty()) return resolve_view_source(binder, item);
+  if (!item.database.empty() && item.database != kDatabaseName)
+    throw_unsupported("a cross-database reference", item.position);
+  if (item.as_of != nullptr) return resolve_past_relation(binder, item, use);
+  return binder.context.resolve_relation(std::string(item.schema), std::string(item.name), use);
+}
+
 BoundItem bind_relation(const FromItem& item, Binder& binder) {
   const Relation* relation = resolve_relation(binder, item, RelationUse::kSelect);
+  BoundItem result{};
   if (relation->view_query.empty()) {
-    const auto* from = binder.arena.create_object(
+    result.from = binder.arena.create_object(
         BoundFrom{.source = binder.create_source(), .relation = relation});
-    return {from, {make_table(binder, from->source, *relation, item)}};
+    result.tables = {make_table(binder, result.from->source, *relation, item)};
+  } else {
+    const BoundQuery* query = bind_view_query(binder, *relation, item);
+    result = define_item(binder,
+                         {.kind = BoundFromKind::kSubquery,
+                          .relation = relation->table ? relation : nullptr,
+                          .subquery = query},
+                         query->get_columns(), item, item.name);
   }
-  const auto* view =
-      binder.scratch.create_object(parse_statement(relation->view_query, binder.scratch));
-  Scope root{binder};
-  const BoundQuery* query = bind_query(view->query, root);
-  return define_item(binder, {.kind = BoundFromKind::kSubquery, .subquery = query},
-                     query->get_columns(), item, item.name);
+  if (binder.names != nullptr)
+    binder.names->record_table(item, *result.from, *relation, *result.tables[0]);
+  return result;
 }
 
 BoundItem bind_table(const FromItem& item, Scope& outer) {
@@ -179,6 +204,9 @@ std::span<ScopeColumn> merge_columns(Binder& binder, const FromItem& join,
   for (const std::string_view name : names) {
     const std::array inputs{take_using_column(left, name, "left"),
                             take_using_column(right, name, "right")};
+    for (const Bound input : inputs) {
+      if (binder.names != nullptr) binder.names->record_read(input);
+    }
     std::array values = inputs;
     const ResultColumn common = unify_types(binder, values, "JOIN/USING");
     conditions.push_back(make_comparison(binder, "=", inputs[0], inputs[1]));
@@ -262,10 +290,7 @@ std::vector<const BoundFrom*> bind_from(std::span<const FromItem> items, Scope& 
 const Relation* resolve_relation(Binder& binder, const FromItem& item, RelationUse use) {
   const auto resolved = binder.resolved_relations.find({&item, use});
   if (resolved != binder.resolved_relations.end()) return resolved->second;
-  Result<Relation> result =
-      item.as_of != nullptr
-          ? resolve_past_relation(binder, item, use)
-          : binder.context.resolve_relation(std::string(item.schema), std::string(item.name), use);
+  Result<Relation> result = resolve_name(binder, item, use);
   if (!result) result.error().position = item.position;
   Relation* relation = binder.arena.create_object(get_or_throw(std::move(result)));
   // In PostgreSQL, ONLY excludes the partitions, and so every row.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "sql/dialect/binder/binding.h"
+#include "sql/dialect/binder/view_binding.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -149,6 +150,7 @@ std::pair<std::vector<ScopeColumn>, Scope*> Scope::expand_star(const Expression&
     table->is_read = true;
     columns.insert(columns.end(), table->columns.begin(), table->columns.end());
   }
+  if (binder.names != nullptr) binder.names->record_star(star, *scope, columns);
   return {std::move(columns), scope};
 }
 
@@ -159,6 +161,7 @@ Bound Scope::use_column(Scope& owner, const ScopeColumn& column, std::uint32_t p
   }
   binder.add_cost(column.value->node_count);
   Bound value = column.value;
+  if (binder.names != nullptr) binder.names->record_read(value);
   if (owner.clause <= Clause::kWindow) {
     const Bound key = find_grouped_column(owner, value);
     // Within a subquery, PostgreSQL matches only the input columns of JOIN USING to keys.
@@ -186,6 +189,7 @@ Bound Scope::find_group_key(Bound value) {
   if (index == keys.size()) {
     if (std::ranges::none_of(dependent_columns, is_value)) return nullptr;
     keys.push_back(value);
+    if (binder.names != nullptr) binder.names->grouped_sources.insert(value->source);
   }
   return binder.arena.create_object(
       BoundExpression{.kind = BoundKind::kGroupKey,

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "sql/dialect/binder/binding.h"
+#include "sql/dialect/binder/view_binding.h"
 #include "sql/dialect/parser/grammar.h"
 #include "sql/query/lexer.h"
 
@@ -103,6 +104,9 @@ void bind_text(std::string_view sql, const BindingContext& context, BoundStateme
   for (const DataType& type : context.parameter_types)
     bound.parameter_types.push_back(get_base_type(type));
   Binder binder{context, bound, scratch};
+  binder.nesting_depth = syntax.nesting_depth;
+  if (context.records_names)
+    bound.names = binder.names = bound.arena.create_object<RecordedNames>();
   if (repeats_untyped_parameter(sql, bound.parameter_types)) infer_parameter_types(syntax, binder);
   bind_body(syntax, binder);
   if (bound.query != nullptr) {

@@ -281,8 +281,8 @@ FromItem parse_table_name(QueryCursor& cursor) {
                 .name = cursor.take_identifier(),
                 .has_only_keyword = has_only_keyword};
   if (cursor.accept(".")) item.schema = std::exchange(item.name, cursor.take_label());
-  if (cursor.matches("."))
-    throw_unsupported("a database name in a table name", cursor.get_byte_position());
+  if (cursor.accept("."))
+    item.database = std::exchange(item.schema, std::exchange(item.name, cursor.take_label()));
   return item;
 }
 

@@ -257,6 +257,7 @@ Statement parse_statement(std::string_view sql, Arena& arena) {
   }
   cursor.accept(";");
   if (cursor.peek().kind != TokenKind::kEnd) cursor.throw_syntax_error();
+  statement.nesting_depth = cursor.get_max_depth();
   return statement;
 }
 

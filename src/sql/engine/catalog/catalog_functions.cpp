@@ -18,8 +18,10 @@
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/query/sequence_access.h"
+#include "sql/query/setting_values.h"
 #include "sql/query/system_definition.h"
 #include "sql/query/token_cursor.h"
+#include "sql/query/view_query.h"
 
 namespace fenceline {
 namespace {
@@ -155,6 +157,24 @@ Value get_index_definition(Call call) {
                                      : quote_qualified_name(table.name);
   return fmt::format("CREATE {}INDEX {} ON {} USING btree {}", index->is_unique ? "UNIQUE " : "",
                      quote_identifier(index->name.name), table_name, format_key(*index));
+}
+
+/// The optional argument selects a layout in PostgreSQL. A view keeps that of its statement.
+Value get_view_definition(Call call) {
+  const CatalogRelation* relation = resolve_relation(call);
+  if (relation == nullptr || !relation->definition || !relation->definition->view) return Null();
+  const ViewDefinition& view = *relation->definition->view;
+  std::vector<SourceRelation> sources;
+  for (const ViewSource& source : view.sources) {
+    const CatalogRelation* table = call.objects->find_relation(source.table);
+    if (table == nullptr) return Null();
+    sources.push_back({call.objects->format_name(*table), table->definition});
+  }
+  const std::string query = format_view_query(view, sources);
+  const auto names = std::ranges::to<std::vector>(relation->columns |
+                                                  std::views::transform(&ColumnDefinition::name));
+  if (names == view.output_names) return fmt::format(" {};", query);
+  return fmt::format(" SELECT {0} FROM ({1}) renamed({0});", format_name_list(names), query);
 }
 
 Value get_partition_key(Call call) {
@@ -310,6 +330,11 @@ std::vector<SessionFunction> declare_catalog_functions() {
       {"pg_get_expr(text, oid, bool) text", format_expression},
       {"pg_get_indexdef(oid) text", get_index_definition},
       {"pg_get_indexdef(oid, int4, bool) text", get_index_definition},
+      {"pg_get_viewdef(oid) text", get_view_definition},
+      {"pg_get_viewdef(oid, bool) text", get_view_definition},
+      {"pg_get_viewdef(oid, int4) text", get_view_definition},
+      {"pg_get_viewdef(text) text", get_view_definition},
+      {"pg_get_viewdef(text, bool) text", get_view_definition},
       {"pg_get_partkeydef(oid) text", get_partition_key},
       {"pg_get_partition_constraintdef(oid) text", get_partition_condition},
       {"pg_partition_ancestors(oid) regclass[]", list_ancestors},

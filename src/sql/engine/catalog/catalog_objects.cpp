@@ -72,7 +72,9 @@ class ObjectCollector {
                       owner == objects_->user_names.end() ? kFirstSuperuserOid
                                                           : objects_->users.at(owner->second),
                       definition.columns, summary.definition, summary_index});
+    if (definition.view) table.kind = RelationKind::kView;
     table.comment = definition.comment;
+    objects_->relations_by_id[entry.id] = &table;
     if (!definition.primary_key.empty()) {
       add_index(entry.id, table,
                 {definition.primary_key_name, definition.primary_key, IndexKind::kUniqueConstraint,
@@ -168,13 +170,18 @@ const CatalogRelation* CatalogObjects::find_relation(const TableName& name) cons
   return nullptr;
 }
 
+const CatalogRelation* CatalogObjects::find_relation(TableId id) const {
+  const auto relation = relations_by_id.find(id);
+  return relation == relations_by_id.end() ? nullptr : relation->second;
+}
+
 const std::map<Oid, CatalogConstraint>& CatalogObjects::get_constraints() const {
   std::call_once(constraints_flag_, [&] {
     const auto is_unused = [&](Oid oid) {
       return !relations_by_oid.contains(oid) && !constraints_.contains(oid);
     };
     for (const auto& [name, table] : relations) {
-      if (!table.definition || table.definition->sequence) continue;
+      if (!table.definition || !table.definition->is_table()) continue;
       for (TableConstraint& constraint : list_constraints(name.name, *table.definition)) {
         const Oid oid =
             constraint.is_key()

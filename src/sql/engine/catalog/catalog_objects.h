@@ -68,7 +68,7 @@ struct CatalogRelation {
   /// The `attnum` of each is its index plus 1.
   std::vector<ColumnDefinition> columns;
 
-  /// Null unless this is a table or a sequence.
+  /// Null unless this is a table, a sequence or a stored view.
   std::shared_ptr<const TableDefinition> definition;
   /// Tables only. Its index in `TableSummaries::tables`.
   std::size_t summary_index = 0;
@@ -113,6 +113,7 @@ struct CatalogObjects {
   /// Each returns null if there is no such relation.
   const CatalogRelation* find_relation(Oid oid) const;
   const CatalogRelation* find_relation(const TableName& name) const;
+  const CatalogRelation* find_relation(TableId id) const;
   /// Whether its name resolves to `relation` without a schema.
   bool is_visible(const CatalogRelation& relation) const;
   /// Quoted where necessary, and qualified if `relation` is not visible.
@@ -131,6 +132,7 @@ struct CatalogObjects {
   /// Starts with pg_catalog.
   std::vector<std::string> search_path;
   absl::flat_hash_map<Oid, const CatalogRelation*> relations_by_oid;
+  std::map<TableId, const CatalogRelation*> relations_by_id;
   /// For `RowLifetime::kDefinitions`. Shared by the objects of all search paths.
   std::shared_ptr<ViewRowCache> definition_rows;
 

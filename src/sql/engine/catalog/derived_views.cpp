@@ -62,8 +62,9 @@ std::vector<SystemView> declare_derived_views() {
           FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid
                JOIN pg_namespace n ON n.oid = t.relnamespace)"),
       declare_query({"pg_catalog", "pg_views"}, R"(
-          SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner
-          FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v')"),
+          SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
+                 pg_get_viewdef(c.oid) AS definition
+          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v')"),
       declare_query({"pg_catalog", "pg_user"}, R"(
           SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb,
                  rolsuper AS usesuper, rolreplication AS userepl, rolbypassrls AS usebypassrls,
@@ -122,8 +123,10 @@ std::vector<SystemView> declare_derived_views() {
                                     kConstraintName),
                         "JOIN pg_constraint k ON conrelid = c.oid AND contype IN ('c', 'n')")),
       declare_query({"information_schema", "views"}, R"(
-          SELECT table_catalog, table_schema, table_name, is_insertable_into
-          FROM information_schema.tables WHERE table_type = 'VIEW')"),
+          SELECT table_catalog, table_schema, table_name, definition::varchar AS view_definition,
+                 'NONE'::varchar AS check_option, 'NO'::varchar AS is_updatable, is_insertable_into
+          FROM information_schema.tables
+               JOIN pg_views ON schemaname = table_schema AND viewname = table_name)"),
   };
 }
 

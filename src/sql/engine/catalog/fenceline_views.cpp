@@ -17,7 +17,7 @@ namespace {
 
 void add_table_rows(const ExecutionState& state, ViewRows& rows) {
   for (const auto& [name, table] : state.objects->relations) {
-    if (!table.definition || table.definition->sequence) continue;
+    if (!table.definition || !table.definition->is_table()) continue;
     const TableSummary& summary = state.summaries->get_summary(table);
     const bool is_partitioned = summary.definition->partition_method != PartitionMethod::kNone;
     rows.add_row({{"schema_name", name.schema},

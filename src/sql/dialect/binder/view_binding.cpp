@@ -1,0 +1,97 @@
+#include "sql/dialect/binder/view_binding.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "sql/dialect/binder/binding.h"
+#include "sql/dialect/parser/grammar.h"
+
+namespace fenceline::dialect {
+namespace {
+
+/// Returns the empty name for a column that needs no qualifier, or cannot have one.
+std::string_view find_qualifier(const Scope& owner, const ScopeColumn& column) {
+  if (owner.tables.size() == 1) return "";
+  const auto is_same = [&](const ScopeColumn& other) {
+    return other.value == column.value && other.name == column.name;
+  };
+  for (const ScopeTable* table : owner.tables) {
+    if (!table->name.empty() && std::ranges::any_of(table->columns, is_same)) return table->name;
+  }
+  return "";
+}
+
+const BoundQuery* bind_stored_query(Binder& binder, const Relation& relation,
+                                    const Statement& syntax) {
+  const auto is_same = [&](const Relation* other) {
+    return other->table->id == relation.table->id;
+  };
+  if (std::ranges::any_of(binder.open_views, is_same)) {
+    throw_error(ErrorCode::kInvalidObjectDefinition,
+                "infinite recursion detected in rules for relation \"{}\"",
+                relation.table->name.name);
+  }
+  check_nesting_depth(binder.nesting_depth += syntax.nesting_depth);
+  binder.open_views.push_back(&relation);
+  Scope root{binder};
+  BoundQuery* query = bind_query(syntax.query, root);
+  for (const auto& [output, column] : std::views::zip(query->outputs, relation.columns))
+    output.name = column.name;
+  binder.open_views.pop_back();
+  binder.nesting_depth -= syntax.nesting_depth;
+  return query;
+}
+
+}  // namespace
+
+void RecordedNames::record_table(const FromItem& item, const BoundFrom& from,
+                                 const Relation& relation, const ScopeTable& table) {
+  Table& recorded =
+      tables[item.position] = {&from, &relation, std::string(item.name), std::string(item.alias)};
+  for (const ScopeColumn& column : table.columns) recorded.column_names.emplace_back(column.name);
+}
+
+void RecordedNames::record_star(const Expression& star, const Scope& owner,
+                                std::span<const ScopeColumn> columns) {
+  // The outputs of VALUES and of a set operation.
+  if (star.position == 0) return;
+  std::vector<std::string> items;
+  for (const ScopeColumn& column : columns) {
+    const std::string_view qualifier =
+        star.qualifier.empty() ? find_qualifier(owner, column) : star.qualifier;
+    items.push_back((qualifier.empty() ? "" : quote_identifier(qualifier) + ".") +
+                    quote_identifier(column.name));
+  }
+  stars[star.position] = absl::StrJoin(items, ", ");
+}
+
+void RecordedNames::record_read(Bound value) {
+  visit_columns(*value, [&](Bound column) { read_columns.emplace(column->source, column->index); });
+}
+
+const BoundQuery* bind_view_query(Binder& binder, const Relation& relation, const FromItem& item) {
+  constexpr std::size_t kBytesPerCostUnit = 8;
+  binder.add_cost(relation.view_query.size() / kBytesPerCostUnit);
+  // Positions in the view's text mean nothing in that of the statement.
+  RecordedNames* const names = std::exchange(binder.names, nullptr);
+  const std::size_t literal_count = binder.statement.datetime_literals.size();
+  const BoundQuery* query = nullptr;
+  try {
+    const auto* syntax =
+        binder.scratch.create_object(parse_statement(relation.view_query, binder.scratch));
+    Scope root{binder};
+    query = relation.table ? bind_stored_query(binder, relation, *syntax)
+                           : bind_query(syntax->query, root);
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    error.position = item.position;
+    throw_error(error);
+  }
+  binder.statement.datetime_literals.resize(literal_count);
+  binder.names = names;
+  return query;
+}
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sql/dialect/binder/scope.h"
+
+namespace fenceline::dialect {
+
+/// Where the text of a statement depends on the names and columns of relations. It disregards the
+/// queries of views. Each key is a position in the text.
+struct RecordedNames {
+  struct Table {
+    const BoundFrom* from = nullptr;
+    const Relation* relation = nullptr;
+    std::string name;
+    /// Empty if the FROM item has none.
+    std::string alias;
+    /// After the column aliases.
+    std::vector<std::string> column_names;
+  };
+
+  void record_table(const FromItem& item, const BoundFrom& from, const Relation& relation,
+                    const ScopeTable& table);
+  /// `owner` defines `columns`.
+  void record_star(const Expression& star, const Scope& owner,
+                   std::span<const ScopeColumn> columns);
+  void record_read(Bound value);
+
+  std::map<std::uint32_t, Table> tables;
+  /// The select list that each `*` stands for.
+  std::map<std::uint32_t, std::string> stars;
+  std::set<std::pair<SourceId, std::uint32_t>> read_columns;
+  /// The tables whose primary key determines a column that GROUP BY does not list.
+  std::set<SourceId> grouped_sources;
+};
+
+/// Binds the query of the system view or stored view `relation`, which `item` names.
+const BoundQuery* bind_view_query(Binder& binder, const Relation& relation, const FromItem& item);
+
+}  // namespace fenceline::dialect

@@ -1,0 +1,192 @@
+#include "sql/dialect/view_definition.h"
+
+#include <ranges>
+
+#include "sql/dialect/binder/view_binding.h"
+#include "sql/dialect/stored_expression.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/sequence_access.h"
+#include "sql/query/token_cursor.h"
+#include "sql/query/view_query.h"
+
+namespace fenceline {
+namespace {
+
+using dialect::BoundStatement;
+using dialect::RecordedNames;
+
+std::unexpected<Error> make_unsupported_error(std::string_view feature) {
+  return make_error(ErrorCode::kFeatureNotSupported, "{} is not supported in a view", feature);
+}
+
+/// Replaces runs of tokens in a statement.
+class TextEditor {
+ public:
+  explicit TextEditor(std::string_view text)
+      : text_(text), tokens_(read_tokens(text).value_or(std::vector<Token>())) {}
+
+  std::span<const Token> get_tokens() const { return tokens_; }
+  /// Returns a cursor at the token that has the one-based byte index `position`.
+  TokenCursor make_cursor(std::uint32_t position) const {
+    const auto first =
+        std::ranges::lower_bound(tokens_, text_.data() + position - 1, {},
+                                 [](const Token& token) { return token.text.data(); });
+    return {text_, std::span(first, tokens_.end())};
+  }
+
+  void replace_tokens(const Token* first, const Token* end, std::string replacement) {
+    // As in `SELECT*FROM"t"`.
+    if (first != tokens_.data() &&
+        is_adjacent_word(first[-1], first[-1].text.end(), first->text.begin()))
+      replacement.insert(0, " ");
+    if (end != tokens_.data() + tokens_.size() &&
+        is_adjacent_word(*end, end[-1].text.end(), end->text.begin()))
+      replacement += ' ';
+    replacements_[first->text.begin()] = {end[-1].text.end(), std::move(replacement)};
+  }
+
+  std::string build_text() const {
+    std::string result;
+    const char* copied_end = text_.begin();
+    for (const auto& [start, replacement] : replacements_)
+      result.append(std::exchange(copied_end, replacement.first), start).append(replacement.second);
+    return result.append(copied_end, text_.end());
+  }
+
+ private:
+  static bool is_adjacent_word(const Token& token, const char* gap_start, const char* gap_end) {
+    return token.kind != TokenKind::kSymbol && gap_start == gap_end;
+  }
+
+  std::string_view text_;
+  std::vector<Token> tokens_;
+  /// The end and the new text, by the start.
+  std::map<const char*, std::pair<const char*, std::string>> replacements_;
+};
+
+/// Gives `TABLE name` a `*` that can be expanded.
+Result<std::string> expand_table_commands(std::string_view query) {
+  TextEditor editor(query);
+  const Token* previous = nullptr;
+  for (const Token& token : editor.get_tokens()) {
+    if (token.kind == TokenKind::kParameter)
+      return make_error(ErrorCode::kUndefinedParameter, "there is no parameter {}", token.text);
+    const bool is_label = previous && (previous->is_keyword("as") || previous->is_symbol("."));
+    if (token.is_keyword("table") && !is_label)
+      editor.replace_tokens(&token, &token + 1, "SELECT * FROM");
+    // Each execution would resolve the name.
+    if (token.is_keyword("regclass") && &token - editor.get_tokens().data() >= 2 &&
+        (&token)[-2].kind == TokenKind::kString) {
+      return make_unsupported_error("a regclass constant");
+    }
+    previous = &token;
+  }
+  return editor.build_text();
+}
+
+void skip_dotted_name(TokenCursor& cursor) {
+  do {
+    ++cursor.position;
+  } while (cursor.accept("."));
+}
+
+void skip_alias(TokenCursor& cursor) {
+  cursor.accept("as");
+  ++cursor.position;
+  if (!cursor.accept("(")) return;
+  while (!cursor.accept(")")) ++cursor.position;
+}
+
+ViewSource make_source(const RecordedNames& names, const RecordedNames::Table& table) {
+  const TableDefinition& definition = *table.relation->table->definition;
+  ViewSource source{table.relation->table->id, table.alias.empty() ? table.name : table.alias};
+  for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
+    const ColumnDefinition& column = definition.columns[index];
+    source.columns.push_back({column.id, table.column_names[index], column.type});
+    if (names.read_columns.contains({table.from->source, index}))
+      source.read_columns.push_back(column.id);
+  }
+  if (names.grouped_sources.contains(table.from->source))
+    source.primary_key = definition.primary_key;
+  return source;
+}
+
+/// Appends the present state of each source to `relations`.
+Result<ViewDefinition> make_view(const StatementContext& context, const BoundStatement& statement,
+                                 std::vector<SourceRelation>& relations) {
+  ViewDefinition view;
+  TextEditor editor(statement.text);
+  for (const auto& [position, columns] : statement.names->stars) {
+    TokenCursor cursor = editor.make_cursor(position);
+    const Token* const first = cursor.position;
+    skip_dotted_name(cursor);
+    editor.replace_tokens(first, cursor.position, columns);
+  }
+  for (const auto& [position, table] : statement.names->tables) {
+    TokenCursor cursor = editor.make_cursor(position);
+    const Token* const first = cursor.position;
+    skip_dotted_name(cursor);
+    const std::optional<TableDependency>& stored = table.relation->table;
+    if (!stored) {
+      editor.replace_tokens(first, cursor.position,
+                            quote_qualified_name(*table.relation->view_name));
+      continue;
+    }
+    if (stored->name.name != table.name)
+      return make_unsupported_error("a partition instead of its table");
+    if (!table.alias.empty()) skip_alias(cursor);
+    view.sources.push_back(make_source(*statement.names, table));
+    relations.push_back(
+        {quote_qualified_name(find_table_by_id(context, stored->id)->name), stored->definition});
+    editor.replace_tokens(first, cursor.position, fmt::format("${}", view.sources.size()));
+  }
+  view.query = editor.build_text();
+  return view;
+}
+
+Task<Result<BoundStatementPointer>> bind_text(const StatementContext& context, std::string query) {
+  Result<BoundStatementPointer> statement =
+      co_await context.planner->bind_statement(query, context);
+  if (!statement) statement.error().position = 0;
+  co_return statement;
+}
+
+bool have_equal_queries(const BoundStatement& left, const BoundStatement& right) {
+  using dialect::BoundKind;
+  return dialect::are_equal({.kind = BoundKind::kExists, .subquery = left.query},
+                            {.kind = BoundKind::kExists, .subquery = right.query});
+}
+
+}  // namespace
+
+Task<Result<TableDefinition>> define_view(StatementContext context, std::string query) {
+  CO_ASSIGN_OR_RETURN(query, expand_table_commands(query));
+  CO_ASSIGN_OR_RETURN(BoundStatementPointer statement, co_await bind_text(context, query));
+  if (statement->query == nullptr || statement->explain_mode != ExplainMode::kNone)
+    co_return make_error(ErrorCode::kSyntaxError, "the statement of a view must be a query");
+  if (statement->locks_rows) co_return make_unsupported_error("a row locking clause");
+  if (!statement->sequences.empty()) co_return make_unsupported_error("a sequence function");
+
+  context.records_names = true;
+  CO_ASSIGN_OR_RETURN(statement,
+                      co_await bind_text(context, replace_datetime_literals(*statement)));
+  TableDefinition definition;
+  std::vector<SourceRelation> relations;
+  CO_ASSIGN_OR_RETURN(definition.view, make_view(context, *statement, relations));
+  const auto expanded = co_await bind_text(context, format_view_query(*definition.view, relations));
+  if (!expanded && expanded.error().code != ErrorCode::kAmbiguousColumn)
+    co_return std::unexpected(expanded.error());
+  if (!expanded || !have_equal_queries(*statement, **expanded))
+    co_return make_unsupported_error("a * for columns without unique names");
+
+  for (const ResultColumn& column : statement->get_result_columns()) {
+    definition.view->output_names.push_back(column.name);
+    definition.columns.push_back(
+        {std::exchange(definition.next_column_id, definition.next_column_id.get_next()),
+         column.name,
+         apply_type_modifier(dialect::get_base_type(column.type), column.type_modifier)});
+  }
+  co_return definition;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+
+#include "schema/table_definition.h"
+
+/// Invariant: the text of a view denotes the tables and columns that it denoted at its creation,
+/// whatever has been renamed or added since. Statements bind the same text that catalogs show.
+namespace fenceline {
+
+/// The present state of a `ViewSource`.
+struct SourceRelation {
+  /// As in SQL.
+  std::string name;
+  std::shared_ptr<const TableDefinition> definition;
+};
+
+/// Returns the query of `view`. `relations` correspond to its sources.
+std::string format_view_query(const ViewDefinition& view,
+                              std::span<const SourceRelation> relations);
+
+}  // namespace fenceline
