@@ -13,9 +13,9 @@
 
 #include "cli/http_client.h"
 #include "cli/option_sources.h"
+#include "common/database_name.h"
 #include "common/resource_limits.h"
 #include "server/server_options.h"
-#include "sql/query/database_name.h"
 
 namespace fenceline {
 namespace {

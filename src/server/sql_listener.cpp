@@ -11,11 +11,11 @@
 
 #include "common/byte_order.h"
 #include "common/cryptography.h"
+#include "common/database_name.h"
 #include "common/metrics.h"
 #include "pgwire/backend_messages.h"
 #include "server/client_handshake.h"
 #include "server/query_handler.h"
-#include "sql/query/database_name.h"
 #include "sql/query/setting_values.h"
 #include "sql/session/login.h"
 
@@ -203,6 +203,7 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
   co_await wait_for_imminent_takeover(services.replication);
   Session session(services, identity);
   socket.set_memory_account(session.get_memory_account());
+  CO_RETURN_IF_ERROR(session.set_role_defaults(user.settings));
   CO_RETURN_IF_ERROR(apply_parameters(session, startup));
   ConnectionActivity activity(socket, session, *services.activity);
   QueryHandler handler(socket, session, activity, runtime_, is_draining_);

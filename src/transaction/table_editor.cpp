@@ -125,7 +125,10 @@ Status TableEditor::drop_column(std::string_view name) {
   const auto has_column = [&](const auto& index) {
     return std::ranges::contains(index.columns, id);
   };
-  if (std::erase_if(definition_.indexes, has_column) > 0) discard_dropped_indexes();
+  const auto uses_column = [&](const IndexDefinition& index) {
+    return has_column(index) || std::ranges::contains(index.included_columns, id);
+  };
+  if (std::erase_if(definition_.indexes, uses_column) > 0) discard_dropped_indexes();
   std::erase_if(definition_.checks, has_column);
   std::erase_if(definition_.columns, [&](const auto& other) { return other.id == id; });
   return {};

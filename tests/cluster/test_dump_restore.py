@@ -1,8 +1,6 @@
 """What pg_dump writes for a partitioned billing schema restores into Fenceline."""
 
-import subprocess
-
-from support.programs import REFERENCE_BIN_DIRECTORY
+from support.programs import run_reference_program
 
 SCHEMA = """
     CREATE SCHEMA billing; SET search_path = billing;
@@ -30,22 +28,15 @@ COMMANDS = [
 ]
 
 
-def run_program(name, *arguments, script=None):
-    command = [REFERENCE_BIN_DIRECTORY / name, *arguments]
-    result = subprocess.run(command, input=script, capture_output=True, text=True)
-    assert (result.returncode, result.stderr) == (0, ""), result.stderr
-    return result.stdout
-
-
 def test_restored_dump_gives_the_same_answers(cluster, postgres):
     dsns = (cluster.get_dsn(), postgres.dsn)
     with postgres.connect() as reference:
         reference.execute(SCHEMA)
-    dump = run_program("pg_dump", "--no-owner", "--schema=billing", postgres.dsn)
-    run_program("psql", "-X", "-v", "ON_ERROR_STOP=1", dsns[0], script=dump)
+    dump = run_reference_program("pg_dump", "--no-owner", "--schema=billing", postgres.dsn)
+    run_reference_program("psql", "-X", "-v", "ON_ERROR_STOP=1", dsns[0], script=dump)
     for command in COMMANDS:
-        actual, expected = (run_program("psql", "-X", "-c", command, dsn) for dsn in dsns)
+        actual, expected = (run_reference_program("psql", "-X", "-c", command, dsn) for dsn in dsns)
         assert actual == expected
-    description = run_program("psql", "-X", "-c", r"\d+ billing.invoices*", dsns[0])
+    description = run_reference_program("psql", "-X", "-c", r"\d+ billing.invoices*", dsns[0])
     assert "Partition key: RANGE (issued_on)" in description
     assert "Partition of: billing.invoices FOR VALUES FROM ('2026-02-01')" in description

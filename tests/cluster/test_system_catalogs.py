@@ -45,7 +45,7 @@ def test_psql_describes_objects_as_in_postgres(dsns, command):
 @pytest.mark.parametrize(
     ("command", "expected"),
     [
-        (r"\d+ lines", "Access method: parquet"),
+        (r"\d+ lines", "Access method: heap"),
         (r"\dt+", "0 bytes"),
         (r"\di+", "btree"),
         (r"\dp accounts", "reader=ar/admin"),
@@ -108,7 +108,7 @@ def test_catalog_query_matches_postgres(dsns, query):
     [
         ("SELECT 'absent'::regclass", "42P01"),
         ("SELECT 'absent'::regnamespace", "3F000"),
-        ("SELECT * FROM pg_operator", "42P01"),
+        ("SELECT * FROM pg_aggregate", "42P01"),
         ("SELECT array_agg(oid::regclass) FROM pg_class", "0A000"),
         ("SELECT format_type(1114, 3)", "0A000"),
         ("SELECT '1 2'::int2vector", "0A000"),

@@ -5,6 +5,7 @@ import errno
 import os
 import random
 import socket
+import subprocess
 import threading
 from pathlib import Path
 
@@ -53,3 +54,10 @@ def make_history_environment(serve_options):
     """A test that sets --retention awaits collection, so by default its servers keep no history."""
     sets_retention = any(str(option).startswith("--retention") for option in serve_options)
     return {"FENCELINE_HISTORY_RETENTION": "0"} if sets_retention else {}
+
+
+def run_reference_program(name, *arguments, script=None):
+    command = [REFERENCE_BIN_DIRECTORY / name, *arguments]
+    result = subprocess.run(command, input=script, capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (0, ""), result.stderr
+    return result.stdout

@@ -5,6 +5,7 @@
 #include "common/concurrency.h"
 #include "common/scram.h"
 #include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/role_execution.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
@@ -18,25 +19,23 @@ constexpr std::size_t kMaxSchemaCount = 10'000;
 constexpr std::size_t kMaxPasswordLength = 1024;
 constexpr std::size_t kMaxConcurrentLoads = 64;
 
-std::unexpected<Error> make_undefined_user_error(std::string_view name) {
-  return make_error(ErrorCode::kUndefinedObject, "role \"{}\" does not exist", name);
+bool owns_schemas(const std::vector<std::string>& names, const SessionAuthorization& role) {
+  return role.is_superuser || std::ranges::all_of(names, [&](const std::string& name) {
+           const auto schema = role.system->schemas.find(name);
+           return schema != role.system->schemas.end() &&
+                  role.has_privileges_of(schema->second.owner);
+         });
 }
 
-/// Returns the users and schemas for a change that only a superuser may make.
-/// Errors: kInvalidAuthorization if the session's user was dropped during the wait for the lock.
-Task<Result<SystemDefinition>> lock_as_superuser(Environment& environment,
-                                                 std::string_view action) {
-  if (environment.context.authorization->is_superuser) {
-    CO_ASSIGN_OR_RETURN(SystemDefinition system,
-                        co_await lock_system_definition(environment.get_transaction()));
-    CO_RETURN_IF_ERROR(co_await wait_before_read(environment.context, reply::kRowsOfAnyTable));
-    // The attribute may have been revoked during the wait.
-    if (environment.context.authorization->is_superuser) co_return system;
+/// SET ROLE lets a session change the last such user without being it.
+Status check_login_superuser(const SystemDefinition& system) {
+  for (const auto& [name, user] : system.users) {
+    if (user.is_superuser && user.can_login) return {};
   }
-  co_return make_error(ErrorCode::kInsufficientPrivilege, "must be superuser to {}", action);
+  return make_error(ErrorCode::kInsufficientPrivilege, "one superuser must be able to log in");
 }
 
-/// Like `lock_as_superuser`, after every transaction that made a table depend on one of `names` has
+/// Like `lock_for_change`, after every transaction that made a table depend on one of `names` has
 /// ended. The statement then sees those tables.
 Task<Result<SystemDefinition>> lock_for_drop(Environment& environment, std::string_view action,
                                              const std::vector<std::string>& names,
@@ -46,7 +45,7 @@ Task<Result<SystemDefinition>> lock_for_drop(Environment& environment, std::stri
     for (const std::string& name : names)
       CO_RETURN_IF_ERROR(co_await lock_name(context, name, LockMode::kExclusive));
   }
-  co_return co_await lock_as_superuser(environment, action);
+  co_return co_await lock_for_change(environment, action);
 }
 
 std::vector<TableName> list_schema_tables(const StatementContext& context,
@@ -121,6 +120,7 @@ Status apply_attributes(const DefineUser& statement, UserDefinition& user) {
         statement.password->empty() ? "" : make_scram_verifier(*statement.password);
   user.is_superuser = statement.is_superuser.value_or(user.is_superuser);
   user.can_login = statement.can_login.value_or(user.can_login);
+  user.inherits = statement.inherits.value_or(user.inherits);
   return {};
 }
 
@@ -152,13 +152,13 @@ Task<Status> defer_password_change(Environment& environment, const DefineUser& s
   CO_RETURN_IF_ERROR(co_await compute_attributes(environment, statement, user));
   if (statement.password) {
     environment.get_transaction().set_deferred_change(
-        std::bind_front(store_password, session_user.identity.user, std::move(user)));
+        std::bind_front(store_password, session_user.role_name, std::move(user)));
   }
   co_return Status();
 }
 
 Status add_user(SystemDefinition& system, const std::string& name) {
-  if (name == "public" || name.starts_with("pg_"))
+  if (name == "public" || name == "none" || name.starts_with("pg_"))
     return make_error(ErrorCode::kReservedName, "role name \"{}\" is reserved", name);
   if (system.users.contains(name))
     return make_error(ErrorCode::kDuplicateObject, "role \"{}\" already exists", name);
@@ -179,8 +179,13 @@ Task<Status> change_schema_privileges(Environment& environment, const ChangePriv
         "REVOKE USAGE or ALL on a schema is not supported: every user may use every schema; "
         "revoke CREATE, or the privileges on its tables");
   }
+  const std::function<bool(const SessionAuthorization&)> is_owner =
+      std::bind_front(owns_schemas, statement.schemas);
+  const SessionAuthorization& role = *environment.context.authorization;
+  if (statement.privileges == kUsagePrivilege && !role.is_superuser && is_owner(role))
+    co_return Status();
   CO_ASSIGN_OR_RETURN(SystemDefinition system,
-                      co_await lock_as_superuser(environment, "change schema privileges"));
+                      co_await lock_for_change(environment, "change schema privileges", is_owner));
   for (const std::string& name : statement.schemas) {
     const auto schema = system.schemas.find(name);
     if (schema == system.schemas.end()) co_return make_undefined_schema_error(name);
@@ -191,6 +196,17 @@ Task<Status> change_schema_privileges(Environment& environment, const ChangePriv
     }
   }
   co_return co_await store_system_definition(environment.get_transaction(), system);
+}
+
+/// A dump repeats the grants of a table for each of its partitions.
+bool repeats_grants(const ChangePrivileges& statement, const std::vector<UserId>& grantees,
+                    const TableDefinition& table) {
+  std::vector<Grant> grants = table.grants;
+  for (const UserId grantee : grantees)
+    update_grants(grants, grantee,
+                  statement.privileges == 0 ? kAllPrivileges : statement.privileges,
+                  statement.is_grant);
+  return grants == table.grants;
 }
 
 Task<Status> change_table_privileges(Environment& environment, const ChangePrivileges& statement,
@@ -204,6 +220,9 @@ Task<Status> change_table_privileges(Environment& environment, const ChangePrivi
   const RelationKinds kinds =
       statement.is_on_sequences ? RelationKinds::kSequence : RelationKinds::kTableViewOrSequence;
   for (const TableName& name : statement.tables) {
+    CO_ASSIGN_OR_RETURN(const auto parent,
+                        co_await lock_parent_table(environment.context, name, kOwnership));
+    if (parent && repeats_grants(statement, grantees, *parent->version->definition)) continue;
     CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_relation(name, kinds));
     tables.emplace(table->entry.id, *table);
   }
@@ -231,7 +250,7 @@ std::unexpected<Error> make_undefined_schema_error(std::string_view name) {
 
 Task<Result<UserId>> lock_referenced_user(Environment& environment, std::string name) {
   StatementContext& context = environment.context;
-  if (name.empty()) name = context.authorization->identity.user;
+  name = resolve_user_name(*context.authorization, name);
   CO_RETURN_IF_ERROR(co_await lock_user(context, name, LockMode::kShared));
   const UserDefinition* user = context.authorization->system->find_user(name);
   if (user) co_return user->id;
@@ -239,13 +258,18 @@ Task<Result<UserId>> lock_referenced_user(Environment& environment, std::string 
 }
 
 Task<Status> execute(Environment& environment, const CreateSchema& statement) {
-  const std::string& name = statement.name;
+  const std::string name =
+      statement.name.empty()
+          ? resolve_user_name(*environment.context.authorization, statement.owner)
+          : statement.name;
   if (is_system_schema(name) || name.starts_with("pg_")) {
     co_return make_error(ErrorCode::kReservedName, "schema name \"{}\" is reserved", name);
   }
+  CO_ASSIGN_OR_RETURN(const UserId owner,
+                      co_await lock_referenced_user(environment, statement.owner));
   CO_ASSIGN_OR_RETURN(SystemDefinition system,
-                      co_await lock_as_superuser(environment, "create a schema"));
-  if (!system.schemas.try_emplace(name).second) {
+                      co_await lock_for_change(environment, "create a schema"));
+  if (!system.schemas.try_emplace(name, SchemaDefinition{.owner = owner}).second) {
     co_return environment.skip_if(
         statement.if_not_exists,
         make_error(ErrorCode::kDuplicateSchema, "schema \"{}\" already exists", name));
@@ -254,6 +278,17 @@ Task<Status> execute(Environment& environment, const CreateSchema& statement) {
     co_return make_error(ErrorCode::kProgramLimitExceeded, "a database can have at most {} schemas",
                          kMaxSchemaCount);
   }
+  co_return co_await store_system_definition(environment.get_transaction(), system);
+}
+
+Task<Status> execute(Environment& environment, const SetSchemaOwner& statement) {
+  CO_ASSIGN_OR_RETURN(const UserId owner,
+                      co_await lock_referenced_user(environment, statement.owner));
+  CO_ASSIGN_OR_RETURN(SystemDefinition system,
+                      co_await lock_for_change(environment, "change the owner of a schema"));
+  const auto schema = system.schemas.find(statement.name);
+  if (schema == system.schemas.end()) co_return make_undefined_schema_error(statement.name);
+  schema->second.owner = owner;
   co_return co_await store_system_definition(environment.get_transaction(), system);
 }
 
@@ -267,6 +302,9 @@ Task<Status> execute(Environment& environment, const DropSchema& statement) {
           environment.skip_if(statement.if_exists, make_undefined_schema_error(name)));
       continue;
     }
+    for (auto& [user_name, user] : system.users)
+      std::erase_if(user.default_grants,
+                    [&](const auto& entry) { return entry.first.schema == name; });
     CO_RETURN_IF_ERROR(co_await drop_schema_tables(environment, name, statement.is_cascading));
   }
   co_return co_await store_system_definition(environment.get_transaction(), system);
@@ -274,8 +312,10 @@ Task<Status> execute(Environment& environment, const DropSchema& statement) {
 
 Task<Status> set_schema_comment(Environment& environment, const std::string& name,
                                 const std::string& comment) {
+  const std::function<bool(const SessionAuthorization&)> is_owner =
+      std::bind_front(owns_schemas, std::vector{name});
   CO_ASSIGN_OR_RETURN(SystemDefinition system,
-                      co_await lock_as_superuser(environment, "comment on a schema"));
+                      co_await lock_for_change(environment, "comment on a schema", is_owner));
   const auto schema = system.schemas.find(name);
   if (schema == system.schemas.end()) co_return make_undefined_schema_error(name);
   schema->second.comment = comment;
@@ -283,15 +323,19 @@ Task<Status> set_schema_comment(Environment& environment, const std::string& nam
 }
 
 Task<Status> execute(Environment& environment, const DefineUser& statement) {
-  const std::string session_user = environment.context.authorization->identity.user;
-  const std::string& name = statement.name.empty() ? session_user : statement.name;
-  const bool is_own_role = !statement.is_new && name == session_user;
+  const std::string name = resolve_user_name(*environment.context.authorization, statement.name);
+  const bool is_own_role =
+      !statement.is_new && name == environment.context.authorization->role_name;
+  const bool has_memberships = !statement.roles.empty() || !statement.members.empty();
+  if (has_memberships && !statement.is_new)
+    co_return make_error(ErrorCode::kSyntaxError,
+                         "ALTER ROLE cannot change memberships; use GRANT");
   const bool changes_only_own_password =
-      is_own_role && !statement.is_superuser && !statement.can_login;
+      is_own_role && !statement.is_superuser && !statement.can_login && !statement.inherits;
   if (changes_only_own_password && !environment.context.authorization->is_superuser)
     co_return co_await defer_password_change(environment, statement);
   CO_ASSIGN_OR_RETURN(SystemDefinition system,
-                      co_await lock_as_superuser(environment, "create or alter a role"));
+                      co_await lock_for_change(environment, "create or alter a role"));
   if (is_own_role && statement.password) environment.get_transaction().set_deferred_change(nullptr);
   // This keeps at least one superuser who can log in.
   if (is_own_role && (statement.is_superuser == false || statement.can_login == false)) {
@@ -302,7 +346,13 @@ Task<Status> execute(Environment& environment, const DefineUser& statement) {
   const auto user = system.users.find(name);
   if (user == system.users.end()) co_return make_undefined_user_error(name);
   CO_RETURN_IF_ERROR(co_await compute_attributes(environment, statement, user->second));
-  co_return co_await store_system_definition(environment.get_transaction(), system);
+  CO_RETURN_IF_ERROR(check_login_superuser(system));
+  CO_RETURN_IF_ERROR(co_await store_system_definition(environment.get_transaction(), system));
+  if (!has_memberships) co_return Status();
+  const ChangeMembership as_member{true, statement.roles, {name}};
+  const ChangeMembership as_role{true, {name}, statement.members};
+  CO_RETURN_IF_ERROR(co_await execute(environment, as_member));
+  co_return co_await execute(environment, as_role);
 }
 
 Task<Status> execute(Environment& environment, const DropUser& statement) {
@@ -311,7 +361,7 @@ Task<Status> execute(Environment& environment, const DropUser& statement) {
                                                                       statement.names, lock_user));
   const std::vector<const TableEntry*> tables = list_tables(context);
   for (const std::string& name : statement.names) {
-    if (name == context.authorization->identity.user)
+    if (name == context.authorization->identity.user || name == context.authorization->role_name)
       co_return make_error(ErrorCode::kObjectInUse, "current user cannot be dropped");
     const auto user = system.users.extract(name);
     if (!user) {
@@ -319,7 +369,8 @@ Task<Status> execute(Environment& environment, const DropUser& statement) {
       continue;
     }
     const UserId id = user.mapped().id;
-    for (auto& [schema_name, schema] : system.schemas) schema.creators.erase(id);
+    CO_RETURN_IF_ERROR(remove_role_references(system, user.mapped(), name));
+    CO_RETURN_IF_ERROR(check_login_superuser(system));
     const auto start_check = [&](std::size_t index) {
       return check_table_independent(context, *tables[index], id, name);
     };
@@ -329,19 +380,14 @@ Task<Status> execute(Environment& environment, const DropUser& statement) {
 }
 
 Task<Status> execute(Environment& environment, const ChangePrivileges& statement) {
-  const std::uint8_t valid_privileges = statement.is_on_schemas
-                                            ? kCreatePrivilege | kUsagePrivilege
-                                            : kAllPrivileges | kSequencePrivileges;
+  const std::uint8_t valid_privileges =
+      statement.is_on_schemas ? kSchemaPrivileges : kAllPrivileges | kSequencePrivileges;
   if ((statement.privileges & ~valid_privileges) != 0) {
     co_return make_error(ErrorCode::kInvalidGrantOperation, "invalid privilege type for a {}",
                          statement.is_on_schemas ? "schema" : "table");
   }
-  std::vector<UserId> grantees;
-  for (const std::string& name : statement.users) {
-    grantees.push_back(kPublicUserId);
-    if (name == "public") continue;
-    CO_ASSIGN_OR_RETURN(grantees.back(), co_await lock_referenced_user(environment, name));
-  }
+  CO_ASSIGN_OR_RETURN(const std::vector<UserId> grantees,
+                      co_await lock_grantees(environment, statement.users));
   const auto change_privileges =
       statement.is_on_schemas ? change_schema_privileges : change_table_privileges;
   co_return co_await change_privileges(environment, statement, grantees);

@@ -7,14 +7,21 @@ namespace {
 
 using namespace grammar;
 
-constexpr auto user_name =
-    build<std::string>("current_user|session_user|current_role"_k | identifier[store_node]);
+constexpr auto store_session_user = [](auto& context) { x3::_val(context) = kSessionUserName; };
+
+constexpr auto user_name = build<std::string>(
+    "current_user|current_role"_k | "session_user"_k[store_session_user] | identifier[store_node]);
+
+constexpr auto schema_owner = "authorization"_k >> user_name[store(&CreateSchema::owner)];
 
 constexpr auto create_schema = build<CreateSchema>(
     "create schema"_k >> flag("if not exists"_k, &CreateSchema::if_not_exists) >>
-    -unsupported("authorization", "CREATE SCHEMA ... {}") >>
-    identifier[store(&CreateSchema::name)] >>
-    -unsupported("authorization|create|grant", "CREATE SCHEMA ... {}"));
+    (schema_owner | (identifier[store(&CreateSchema::name)] >> -schema_owner)) >>
+    -unsupported("create|grant", "CREATE SCHEMA ... {}"));
+
+constexpr auto set_schema_owner =
+    build<SetSchemaOwner>("alter schema"_k >> identifier[store(&SetSchemaOwner::name)] >>
+                          "owner to"_k >> user_name[store(&SetSchemaOwner::owner)]);
 
 constexpr auto drop_schema =
     build<DropSchema>("drop schema"_k >> flag("if exists"_k, &DropSchema::if_exists) >>
@@ -28,10 +35,14 @@ constexpr auto user_attribute =
     "nologin"_k[store(&DefineUser::can_login, false)] |
     "password null"_k[store(&DefineUser::password, "")] |
     ("password|encrypted password"_k >> string_literal[store(&DefineUser::password)]) |
-    "nocreatedb|nocreaterole|noreplication|nobypassrls|inherit"_k |
+    "inherit"_k[store(&DefineUser::inherits, true)] |
+    "noinherit"_k[store(&DefineUser::inherits, false)] |
+    ("in role|in group"_k >> comma_separated(user_name[append(&DefineUser::roles)])) |
+    ("role|user"_k >> comma_separated(user_name[append(&DefineUser::members)])) |
+    "nocreatedb|nocreaterole|noreplication|nobypassrls"_k |
     unsupported(
-        "createdb|createrole|replication|bypassrls|noinherit|connection limit|valid until|"
-        "in role|role|admin|rename to|set|reset",
+        "createdb|createrole|replication|bypassrls|connection limit|valid until|admin|rename to|in "
+        "database",
         "the role option {}");
 
 constexpr auto define_user =
@@ -40,6 +51,45 @@ constexpr auto define_user =
                         identifier[store(&DefineUser::name)]) |
                        ("alter role|alter user"_k >> user_name[store(&DefineUser::name)])) >>
                       -"with"_k >> *user_attribute);
+
+constexpr auto append_name_part = [](auto& context) {
+  std::string& name = x3::_val(context).name;
+  name.append(name.empty() ? "" : ".").append(x3::_attr(context));
+};
+
+constexpr auto parameter_name =
+    "time zone"_k[store(&SetRoleSetting::name, "timezone")] | (label[append_name_part] % "."_k);
+
+constexpr auto set_role_setting = build<SetRoleSetting>(
+    "alter role|alter user"_k >> -unsupported("all", "ALTER ROLE {}") >>
+    user_name[store(&SetRoleSetting::role)] >>
+    ("reset all"_k | ("reset"_k >> parameter_name) |
+     ("set"_k >> parameter_name >>
+      ("from current"_k[store(&SetRoleSetting::is_from_current, true)] |
+       (-"=|to"_k >>
+        ("default"_k | comma_separated(choose<std::string>(
+                           number, string_literal, label)[append(&SetRoleSetting::values)])))))));
+
+constexpr auto make_membership_option(auto keyword, auto field) {
+  return keyword >> ("true|option"_k[store(field, true)] | "false"_k[store(field, false)]);
+}
+
+constexpr auto membership_option =
+    make_membership_option("inherit"_k, &ChangeMembership::inherits) |
+    make_membership_option("set"_k, &ChangeMembership::can_set) | "admin false"_k |
+    unsupported("admin", "WITH {} OPTION");
+
+constexpr auto granted_roles = comma_separated(identifier[append(&ChangeMembership::roles)]);
+constexpr auto members = comma_separated(user_name[append(&ChangeMembership::members)]);
+constexpr auto grantor = -("granted by"_k >> user_name[store(&ChangeMembership::grantor)]);
+
+constexpr auto change_membership = build<ChangeMembership>(
+    ("grant"_k[store(&ChangeMembership::is_grant, true)] >> granted_roles >> "to"_k >> members >>
+     -("with"_k >> comma_separated(membership_option)) >> grantor) |
+    ("revoke"_k >> -("inherit option for"_k[store(&ChangeMembership::inherits, false)] |
+                     "set option for"_k[store(&ChangeMembership::can_set, false)] |
+                     unsupported("admin option")) >>
+     granted_roles >> "from"_k >> members >> grantor >> -"cascade|restrict"_k));
 
 constexpr auto drop_user =
     build<DropUser>("drop role|drop user"_k >> flag("if exists"_k, &DropUser::if_exists) >>
@@ -55,7 +105,7 @@ constexpr auto privilege =
      "update"_k[add_privileges(kUpdatePrivilege)] | "delete"_k[add_privileges(kDeletePrivilege)] |
      "truncate"_k[add_privileges(kTruncatePrivilege)] |
      unsupported("references|trigger|maintain|connect|temporary|temp|execute", "the {} privilege") |
-     unsupported("grant option for") | (identifier >> unsupported("to|from", "role membership"))) >>
+     unsupported("grant option for")) >>
     -unsupported("(", "a column privilege");
 
 constexpr auto privilege_target =
@@ -76,8 +126,26 @@ constexpr auto change_privileges = build<ChangePrivileges>(
      grantees >> -unsupported("with grant option|granted by")) |
     ("revoke"_k >> privileges_on_target >> "from"_k >> grantees >> -"cascade|restrict"_k));
 
+constexpr auto default_privileges =
+    ("all privileges|all"_k | comma_separated(privilege)) >> "on"_k >>
+    ("tables"_k | "sequences"_k[store(&ChangePrivileges::is_on_sequences, true)] |
+     unsupported("functions|routines|types|schemas|large objects", "a default privilege on {}"));
+
+constexpr auto default_change = build<ChangePrivileges>(
+    ("grant"_k[store(&ChangePrivileges::is_grant, true)] >> default_privileges >> "to"_k >>
+     grantees >> -unsupported("with grant option")) |
+    ("revoke"_k >> default_privileges >> "from"_k >> grantees >> -"cascade|restrict"_k));
+
+constexpr auto change_default_privileges = build<ChangeDefaultPrivileges>(
+    "alter default privileges"_k >>
+    *(("for role|for user"_k >>
+       comma_separated(user_name[append(&ChangeDefaultPrivileges::roles)])) |
+      ("in schema"_k >> comma_separated(identifier[append(&ChangeDefaultPrivileges::schemas)]))) >>
+    default_change[store(&ChangeDefaultPrivileges::change)]);
+
 constexpr auto access_statement =
-    choose<Statement>(create_schema, drop_schema, define_user, drop_user, change_privileges);
+    choose<Statement>(create_schema, drop_schema, set_schema_owner, set_role_setting, define_user,
+                      drop_user, change_membership, change_privileges, change_default_privileges);
 
 }  // namespace
 

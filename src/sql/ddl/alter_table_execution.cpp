@@ -171,9 +171,12 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
 Task<Status> apply_action(Environment& environment, TableEditor& editor, const SetOwner& action) {
   CO_ASSIGN_OR_RETURN(const UserId owner, co_await lock_referenced_user(environment, action.user));
   const SessionAuthorization& user = *environment.context.authorization;
-  if (owner != user.user_id && !user.is_superuser) {
-    co_return make_error(ErrorCode::kInsufficientPrivilege,
-                         "must be superuser to give a table to another user");
+  if (!user.is_superuser && owner != editor.get_definition().owner &&
+      !(can_set_role(user, owner) &&
+        can_create_in(assume_role(user, owner), editor.get_name().schema))) {
+    co_return make_error(
+        ErrorCode::kInsufficientPrivilege,
+        "must be able to SET ROLE to the new owner, who needs CREATE on the schema");
   }
   co_return co_await set_owner_with_sequences(environment, editor, owner);
 }

@@ -1,5 +1,5 @@
+#include "common/database_name.h"
 #include "sql/ddl/ddl_execution.h"
-#include "sql/query/database_name.h"
 #include "sql/query/table_constraints.h"
 
 namespace fenceline::ddl {

@@ -49,6 +49,10 @@ struct Environment {
   std::vector<Notice>& notices;
   /// Set by CREATE INDEX CONCURRENTLY. The caller commits, and then waits for the build.
   std::optional<UnfinishedIndex> unfinished_index;
+  /// Whether the transaction can have other statements.
+  bool is_in_block = false;
+  /// Set if the caller must commit without waiting for the client.
+  bool must_commit = false;
 };
 
 /// Applies `statement` to the transaction, which must be rolled back after an error.
@@ -160,7 +164,13 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement);
 /// Takes effect before the commit, so it must be its transaction's only statement.
 Task<Status> execute(Environment& environment, const PurgeHistory& statement);
 
+// role_execution.cpp
+Task<Status> execute(Environment& environment, const ChangeMembership& statement);
+Task<Status> execute(Environment& environment, const SetRoleSetting& statement);
+Task<Status> execute(Environment& environment, const ChangeDefaultPrivileges& statement);
+
 // access_execution.cpp
+Task<Status> execute(Environment& environment, const SetSchemaOwner& statement);
 Task<Status> execute(Environment& environment, const CreateSchema& statement);
 Task<Status> execute(Environment& environment, const DropSchema& statement);
 Task<Status> execute(Environment& environment, const DefineUser& statement);

@@ -47,8 +47,10 @@ constexpr auto create_index = build<CreateIndex>(
     "on"_k >> flag("only"_k, &CreateIndex::has_only_keyword) >>
     table_name[store(&CreateIndex::table)] >>
     -("using"_k >> ("btree"_k | unsupported("hash|gin|gist|spgist|brin", "the index method {}"))) >>
-    parenthesized(comma_separated(index_column)) >> -"nulls distinct"_k >>
-    -unsupported("include|nulls|with|tablespace|where", "CREATE INDEX ... {}"));
+    parenthesized(comma_separated(index_column)) >>
+    -("include"_k >>
+      parenthesized(comma_separated(identifier[append(&CreateIndex::included_columns)]))) >>
+    -"nulls distinct"_k >> -unsupported("nulls|with|tablespace|where", "CREATE INDEX ... {}"));
 
 constexpr auto drop_index = build<DropIndex>(
     "drop index"_k >> -"concurrently"_k >> flag("if exists"_k, &DropIndex::if_exists) >>
@@ -63,7 +65,7 @@ constexpr auto rename_index =
                        identifier[store(&RenameIndex::new_name)]);
 
 constexpr std::string_view kUnsupportedObjects =
-    "aggregate|cast|collation|constraint trigger|database|default privileges|domain|event trigger|"
+    "aggregate|cast|collation|constraint trigger|database|domain|event trigger|"
     "extension|foreign table|function|global|group|index|language|local|materialized view|operator|"
     "or replace function|or replace procedure|or replace recursive view|or replace temp|or replace "
     "temporary|owned|policy|procedure|publication|"
@@ -144,6 +146,12 @@ std::string_view get_command_tag(const Statement& statement) {
           [](const CreateSchema&) { return "CREATE SCHEMA"; },
           [](const DropSchema&) { return "DROP SCHEMA"; },
           [](const DefineUser& user) { return user.is_new ? "CREATE ROLE" : "ALTER ROLE"; },
+          [](const SetRoleSetting&) { return "ALTER ROLE"; },
+          [](const SetSchemaOwner&) { return "ALTER SCHEMA"; },
+          [](const ChangeDefaultPrivileges&) { return "ALTER DEFAULT PRIVILEGES"; },
+          [](const ChangeMembership& change) {
+            return change.is_grant ? "GRANT ROLE" : "REVOKE ROLE";
+          },
           [](const DropUser&) { return "DROP ROLE"; },
           [](const ChangePrivileges& change) { return change.is_grant ? "GRANT" : "REVOKE"; }},
       statement);

@@ -133,6 +133,7 @@ struct CreateIndex {
   TableName table;
   std::vector<std::string> columns;
   bool is_unique = false;
+  std::vector<std::string> included_columns;
 };
 
 struct DropIndex {
@@ -317,9 +318,19 @@ struct PurgeHistory {
   bool if_exists = false;
 };
 
+/// In the name of a role, it stands for SESSION_USER, and the empty name for CURRENT_USER.
+inline constexpr std::string_view kSessionUserName = "pg_session_user";
+
 struct CreateSchema {
+  /// Empty for that of the owner.
   std::string name;
   bool if_not_exists = false;
+  std::string owner;
+};
+
+struct SetSchemaOwner {
+  std::string name;
+  std::string owner;
 };
 
 struct DropSchema {
@@ -337,15 +348,36 @@ struct DefineUser {
   std::optional<std::string> password;
   std::optional<bool> is_superuser;
   std::optional<bool> can_login;
+  std::optional<bool> inherits;
+  /// IN ROLE and ROLE.
+  std::vector<std::string> roles;
+  std::vector<std::string> members;
+};
+
+/// ALTER ROLE with SET or RESET.
+struct SetRoleSetting {
+  std::string role;
+  /// Empty for RESET ALL.
+  std::string name;
+  /// The items of the comma-separated value. Empty for DEFAULT and RESET.
+  std::vector<std::string> values;
+  bool is_from_current = false;
+};
+
+/// GRANT or REVOKE of roles. A REVOKE with an option keeps the membership.
+struct ChangeMembership {
+  bool is_grant = false;
+  std::vector<std::string> roles;
+  std::vector<std::string> members;
+  std::optional<bool> inherits;
+  std::optional<bool> can_set;
+  std::optional<std::string> grantor;
 };
 
 struct DropUser {
   std::vector<std::string> names;
   bool if_exists = false;
 };
-
-/// A privilege on schemas, which extends the `Privilege` flags of tables.
-inline constexpr std::uint8_t kCreatePrivilege = 32;
 
 /// GRANT or REVOKE.
 struct ChangePrivileges {
@@ -362,11 +394,19 @@ struct ChangePrivileges {
   std::vector<std::string> users;
 };
 
+struct ChangeDefaultPrivileges {
+  std::vector<std::string> roles;
+  std::vector<std::string> schemas;
+  /// Without targets.
+  ChangePrivileges change;
+};
+
 using Statement =
     std::variant<CreateTable, CreateTableAs, CreateView, DropTable, TruncateTable, CreateIndex,
                  DropIndex, AlterTable, CreateSequence, AlterSequence, RenameIndex, CreatePartition,
                  AttachIndex, SetComment, CreateSchema, DropSchema, DefineUser, DropUser,
-                 ChangePrivileges, RestoreTable, PurgeHistory>;
+                 ChangePrivileges, ChangeMembership, ChangeDefaultPrivileges, SetRoleSetting,
+                 SetSchemaOwner, RestoreTable, PurgeHistory>;
 
 /// True if `first_token` begins a statement for `parse_statement`.
 bool starts_statement(const Token& first_token);

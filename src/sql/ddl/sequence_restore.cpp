@@ -5,6 +5,7 @@
 #include "log/history_format.pb.h"
 #include "log/log_format.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/query/name_resolution.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/sequence_counters.h"
 #include "sql/query/table_locking.h"

@@ -1,4 +1,5 @@
 #include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/role_execution.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
@@ -23,15 +24,9 @@ std::unexpected<Error> make_duplicate_relation_error(std::string_view name) {
 }
 
 Status check_creator(const SessionAuthorization& user, const std::string& schema) {
-  const SystemDefinition& system = *user.system;
-  const auto definition = system.schemas.find(schema);
-  if (definition != system.schemas.end()) {
-    const std::set<UserId>& creators = definition->second.creators;
-    if (user.is_superuser || creators.contains(user.user_id) || creators.contains(kPublicUserId))
-      return {};
-  } else if (!is_system_schema(schema)) {
+  if (can_create_in(user, schema)) return {};
+  if (!user.system->schemas.contains(schema) && !is_system_schema(schema))
     return make_undefined_schema_error(schema);
-  }
   return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for schema {}", schema);
 }
 
@@ -125,6 +120,15 @@ Task<Status> add_constraints(Environment& environment, TableEditor& editor,
   co_return Status();
 }
 
+/// Gives the newest index of `editor` its INCLUDE list.
+Status include_columns(TableEditor& editor, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const ColumnDefinition* column, editor.find_column(name));
+    editor.edit_definition().indexes.back().included_columns.push_back(column->id);
+  }
+  return {};
+}
+
 Task<Status> copy_constraints(TableEditor& editor, const LikeClause& like,
                               const TableDefinition& source) {
   TableDefinition& target = editor.edit_definition();
@@ -145,6 +149,7 @@ Task<Status> copy_constraints(TableEditor& editor, const LikeClause& like,
   for (const IndexDefinition& index : source.indexes) {
     CO_RETURN_IF_ERROR(
         co_await editor.add_index("", source.get_column_names(index.columns), index.kind));
+    CO_RETURN_IF_ERROR(include_columns(editor, source.get_column_names(index.included_columns)));
     if (like.includes_comments) target.indexes.back().comments.index = index.comments.index;
   }
   co_return Status();
@@ -168,6 +173,10 @@ Task<Result<TableState>> finish_relation(Environment& environment, TableEditor& 
   // CREATE may have been revoked during the waits for the names.
   CO_RETURN_IF_ERROR(co_await renew_context(environment.context));
   CO_RETURN_IF_ERROR(check_creator(*environment.context.authorization, editor.get_name().schema));
+  // Only RESTORE has past tables, and it creates no grant.
+  if (editor.get_id() == TableId() && !environment.context.past_tables)
+    add_default_grants(*environment.context.authorization->system, editor.get_name().schema,
+                       editor.edit_definition());
   editor.finish();
   CO_ASSIGN_OR_RETURN(auto relation,
                       co_await environment.get_transaction().lock_relation(editor.get_name()));
@@ -202,11 +211,11 @@ Task<Status> execute(Environment& environment, const CreateTable& statement) {
 }
 
 Task<Status> execute(Environment& environment, const DropTable& statement) {
-  const RelationKinds kinds =
-      statement.is_sequence ? RelationKinds::kSequence : RelationKinds::kTable;
+  RelationKinds kinds = statement.is_sequence ? RelationKinds::kSequence : RelationKinds::kTable;
+  if (statement.is_view) kinds = RelationKinds::kView;
   std::set<TableId> tables;
   for (const TableName& name : statement.names) {
-    if (!statement.is_sequence) {
+    if (kinds == RelationKinds::kTable) {
       CO_ASSIGN_OR_RETURN(const bool is_partition,
                           co_await change_partition_table(environment, name, kOwnership,
                                                           &TableEditor::drop_partition));
@@ -263,6 +272,7 @@ Task<Status> execute(Environment& environment, const CreateIndex& statement) {
     const IndexKind kind = statement.is_unique ? IndexKind::kUniqueIndex : IndexKind::kPlain;
     CO_RETURN_IF_ERROR(co_await editor.add_index(statement.name, statement.columns, kind));
   }
+  CO_RETURN_IF_ERROR(include_columns(editor, statement.included_columns));
   editor.finish();
   co_return Status();
 }

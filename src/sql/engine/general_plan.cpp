@@ -254,7 +254,7 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
         CO_RETURN_IF_ERROR(co_await load_table_versions(
             state, catalog_context, std::move(table_name), duckdb_.get_executor()));
       }
-      if (view_name == QualifiedName{"pg_catalog", "pg_sequences"})
+      if (view_name.name == "pg_sequences" || view_name.name == "pg_sequence_data")
         CO_RETURN_IF_ERROR(co_await load_sequence_positions(state));
       // A large catalog would delay the other connections of the I/O thread.
       const auto open = [&] { return open_view(state, *std::get<const SystemView*>(relation)); };

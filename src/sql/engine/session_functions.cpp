@@ -9,6 +9,7 @@
 #include "schema/array_text.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/sql_exception.h"
+#include "sql/engine/catalog/access_catalogs.h"
 #include "sql/engine/catalog/activity_access.h"
 #include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/execution_state.h"
@@ -21,7 +22,7 @@ namespace {
 constexpr std::string_view kSessionFunctionPrefix = "fenceline_session_function";
 constexpr std::string_view kCatalogFunctionPrefix = "fenceline_catalog_function";
 
-Value get_user_name(const FunctionCall& call) { return call.context.authorization->identity.user; }
+Value get_user_name(const FunctionCall& call) { return call.context.authorization->role_name; }
 
 Value get_database_name(const FunctionCall& call) {
   return call.context.authorization->identity.database;
@@ -79,7 +80,8 @@ std::vector<SessionFunction> declare_session_functions() {
       {"current_schemas(bool) name[]", get_current_schemas},
       {"current_user() name", get_user_name},
       {"current_role() name", get_user_name},
-      {"session_user() name", get_user_name},
+      {"session_user() name",
+       [](Call call) -> Value { return call.context.authorization->identity.user; }},
       {"user() name", get_user_name},
       {"current_database() name", get_database_name},
       {"current_catalog() name", get_database_name},
@@ -122,6 +124,7 @@ const FunctionTable& get_function_table() {
     result.add_functions(kSessionFunctionPrefix, declare_sequence_functions());
     result.add_functions(kCatalogFunctionPrefix, declare_catalog_functions());
     result.add_functions(kCatalogFunctionPrefix, declare_constraint_functions());
+    result.add_functions(kCatalogFunctionPrefix, declare_access_functions());
     return result;
   }();
   return table;

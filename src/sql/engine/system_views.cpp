@@ -7,6 +7,7 @@
 #include "common/assertion.h"
 #include "schema/text_format.h"
 #include "sql/dialect/functions/function_catalog.h"
+#include "sql/engine/catalog/access_catalogs.h"
 #include "sql/engine/catalog/activity_access.h"
 #include "sql/engine/session_functions.h"
 #include "sql/query/name_resolution.h"
@@ -39,8 +40,9 @@ std::vector<SystemView> declare_views() {
   for (const auto declare :
        {declare_fenceline_views, declare_relation_catalogs, declare_constraint_catalogs,
         declare_sequence_catalogs, declare_type_catalogs, declare_server_catalogs,
-        declare_progress_views, declare_activity_views, declare_statistics_views,
-        declare_replication_views, declare_empty_catalogs, declare_derived_views}) {
+        declare_access_catalogs, declare_dependency_catalogs, declare_progress_views,
+        declare_activity_views, declare_statistics_views, declare_replication_views,
+        declare_empty_catalogs, declare_derived_views}) {
     for (SystemView& view : declare()) {
       if (!view.query.empty()) view.columns = find_query_columns(views, view);
       views.push_back(std::move(view));
@@ -99,7 +101,7 @@ const SystemView* find_system_view(const TableName& name) {
 }
 
 Relation describe_view(const SystemView& view) {
-  Relation relation{.view_name = &view.name, .view_query = view.query};
+  Relation relation{.view_name = &view.name, .view_query = view.query, .catalog_oid = view.oid};
   for (const ResultColumn& column : view.columns)
     relation.columns.push_back({column.name, column.type});
   return relation;

@@ -80,6 +80,7 @@ std::vector<SystemView> declare_relation_catalogs();
 std::vector<SystemView> declare_constraint_catalogs();
 std::vector<SystemView> declare_sequence_catalogs();
 std::vector<SystemView> declare_type_catalogs();
+std::vector<SystemView> declare_dependency_catalogs();
 std::vector<SystemView> declare_server_catalogs();
 std::vector<SystemView> declare_progress_views();
 std::vector<SystemView> declare_empty_catalogs();

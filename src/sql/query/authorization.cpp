@@ -13,7 +13,9 @@ Task<Status> update_authorization(StatementContext& context, const SessionIdenti
                                        *context.catalog, context.get_newest_snapshot(),
                                        context.transaction, context.interruption.get()));
   const SessionAuthorization* previous = context.authorization.get();
-  if (previous && previous->system == system) co_return Status();
+  const std::string& role_name = get_role_name(*context.settings, identity);
+  if (previous && previous->system == system && previous->role_name == role_name)
+    co_return Status();
   const std::optional<UserId> expected_id =
       previous ? previous->session_user_id : identity.login_id;
   const UserDefinition* user = system->find_user(identity.user);
@@ -23,8 +25,18 @@ Task<Status> update_authorization(StatementContext& context, const SessionIdenti
   }
   const SessionAuthorization session{
       .identity = identity, .system = std::move(system), .session_user_id = user->id};
-  context.authorization =
-      std::make_shared<const SessionAuthorization>(assume_role(session, user->id));
+  SessionAuthorization result = assume_role(session, user->id);
+  if (role_name != identity.user) {
+    const UserDefinition* role = session.system->find_user(role_name);
+    if (role == nullptr)
+      co_return make_error(ErrorCode::kInvalidParameterValue, "role \"{}\" does not exist",
+                           role_name);
+    if (!can_set_role(result, role->id))
+      co_return make_error(ErrorCode::kInsufficientPrivilege,
+                           "permission denied to set role \"{}\"", role_name);
+    result = assume_role(session, role->id);
+  }
+  context.authorization = std::make_shared<const SessionAuthorization>(std::move(result));
   co_return Status();
 }
 

@@ -10,9 +10,16 @@
 /// Users and privileges come from the server's newest position, whatever the isolation level.
 namespace fenceline {
 
+/// The role of SET ROLE, or else the user.
+inline const std::string& get_role_name(const SessionSettings& settings,
+                                        const SessionIdentity& identity) {
+  return settings.role.empty() ? identity.user : settings.role;
+}
+
 /// Sets `context.authorization` from the newest snapshot of `context`, with the changes of its
 /// transaction. The previous value is kept if the users and schemas are unchanged.
-/// Errors: kInvalidAuthorization if `identity` was dropped, even if its name was reused.
+/// Errors: kInvalidAuthorization if `identity` was dropped, even if its name was reused;
+/// kInvalidParameterValue or kInsufficientPrivilege if it cannot, or can no longer, set its role.
 Task<Status> update_authorization(StatementContext& context, const SessionIdentity& identity);
 
 /// Advances `context` to the server's newest position, except for the snapshot of REPEATABLE READ.

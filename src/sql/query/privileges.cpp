@@ -24,6 +24,21 @@ SessionAuthorization assume_role(const SessionAuthorization& session, UserId rol
   return result;
 }
 
+bool can_set_role(const SessionAuthorization& user, UserId role) {
+  return user.is_superuser || user.user_id == role ||
+         user.system->list_roles(user.user_id, &Membership::can_set).contains(role);
+}
+
+bool can_create_in(const SessionAuthorization& user, std::string_view schema) {
+  const auto entry = user.system->schemas.find(schema);
+  const auto is_held = [&](UserId role) {
+    return role == kPublicUserId || user.has_privileges_of(role);
+  };
+  return entry != user.system->schemas.end() &&
+         (user.is_superuser || is_held(entry->second.owner) ||
+          std::ranges::any_of(entry->second.creators, is_held));
+}
+
 void update_grants(std::vector<Grant>& grants, UserId grantee, std::uint8_t privileges,
                    bool is_granted) {
   if (!std::ranges::contains(grants, grantee, &Grant::grantee)) grants.push_back({grantee});

@@ -17,6 +17,8 @@ inline constexpr std::uint8_t kAllPrivileges =
 inline constexpr std::uint8_t kUsagePrivilege = 64;
 inline constexpr std::uint8_t kSequencePrivileges =
     kUsagePrivilege | kSelectPrivilege | kUpdatePrivilege;
+inline constexpr std::uint8_t kCreatePrivilege = 32;
+inline constexpr std::uint8_t kSchemaPrivileges = kUsagePrivilege | kCreatePrivilege;
 /// May be required like a privilege, but cannot be granted.
 inline constexpr std::uint8_t kOwnership = 0x80;
 
@@ -26,6 +28,9 @@ inline std::uint8_t get_all_privileges(const TableDefinition& relation) {
 
 /// Returns `session` with `role` as its current role.
 SessionAuthorization assume_role(const SessionAuthorization& session, UserId role);
+
+bool can_set_role(const SessionAuthorization& user, UserId role);
+bool can_create_in(const SessionAuthorization& user, std::string_view schema);
 
 /// Adds `privileges` to the entry of `grantee`, or removes them. An entry without any is deleted.
 void update_grants(std::vector<Grant>& grants, UserId grantee, std::uint8_t privileges,

@@ -268,7 +268,7 @@ std::vector<SettingDefinition> define_settings() {
       {"DateStyle", "The text format of dates.", {read_date_style, write_date_style}},
       // pg_dump selects PostgreSQL's default method by its name.
       define_choice("default_table_access_method", "The storage format of tables.",
-                    "parquet|heap=parquet"),
+                    "heap|parquet=heap"),
       define_text("default_transaction_deferrable", kIgnored, "off", normalize_flag),
       {"default_transaction_isolation", "The isolation level of each new transaction.",
        access_field(&Settings::default_isolation_level, parse_isolation_level,
@@ -317,6 +317,11 @@ std::vector<SettingDefinition> define_settings() {
       define_text("max_parallel_workers_per_gather", kIgnored, "2", keep_text),
       define_choice("password_encryption", "The stored form of passwords.", "scram-sha-256"),
       define_choice("plan_cache_mode", kIgnored, "auto|force_generic_plan|force_custom_plan"),
+      {"role", "The current role, or none for the user.",
+       access_field(
+           &Settings::role,
+           [](std::string_view name) { return keep_text(name == "none" ? "" : name); },
+           [](const std::string& name) { return name.empty() ? "none" : name; })},
       define_text("row_security", kIgnored, "on", normalize_flag),
       define_text("scram_iterations", "The iteration count of new password verifiers.", "4096"),
       {"search_path", "The schemas in which unqualified names are resolved.",

@@ -1,6 +1,7 @@
 #include "sql/query/setting_values.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
@@ -38,6 +39,16 @@ std::string format_offset(int minutes) {
 }
 
 }  // namespace
+
+std::string join_setting_values(std::string_view name, const std::vector<std::string>& values) {
+  return absl::EqualsIgnoreCase(name, "search_path") ? format_name_list(values)
+                                                     : absl::StrJoin(values, ", ");
+}
+
+bool is_transaction_mode(std::string_view name) {
+  return absl::StartsWithIgnoreCase(name, "transaction_") && !name.contains('.') &&
+         !absl::EqualsIgnoreCase(name, "transaction_timeout");
+}
 
 std::optional<int> parse_posix_offset(std::string_view text) {
   const std::size_t start =

@@ -21,6 +21,11 @@ std::string format_duration_setting(std::chrono::milliseconds duration);
 std::optional<std::vector<std::string>> parse_name_list(std::string_view text);
 std::string format_name_list(const std::vector<std::string>& names);
 
+/// Returns the value of the parameter `name` for the comma-separated items of a SET.
+std::string join_setting_values(std::string_view name, const std::vector<std::string>& values);
+/// Whether the parameter `name` ends with its transaction.
+bool is_transaction_mode(std::string_view name);
+
 /// Reads `[name][+-]hours[:minutes]`, and returns the minutes west of UTC.
 std::optional<int> parse_posix_offset(std::string_view text);
 

@@ -10,7 +10,6 @@ void encode_role_rules(const UserDefinition& user, proto::SystemDefinition::User
   for (const auto& [role, membership] : user.memberships) {
     auto& encoded = *message.add_memberships();
     encoded.set_role_id(role.value);
-    encoded.set_is_admin(membership.is_admin);
     encoded.set_inherits(membership.inherits);
     encoded.set_can_set(membership.can_set);
   }
@@ -37,8 +36,7 @@ UserDefinition decode_user(const proto::SystemDefinition::User& message) {
                       message.can_login(),
                       !message.has_no_inherit()};
   for (const auto& membership : message.memberships()) {
-    user.memberships[{membership.role_id()}] = {membership.is_admin(), membership.inherits(),
-                                                membership.can_set()};
+    user.memberships[{membership.role_id()}] = {membership.inherits(), membership.can_set()};
   }
   for (const auto& setting : message.settings())
     user.settings.emplace(setting.name(), setting.value());

@@ -12,7 +12,6 @@ namespace fenceline {
 
 /// The options of `GRANT role TO member`.
 struct Membership {
-  bool is_admin = false;
   bool inherits = true;
   bool can_set = true;
 };

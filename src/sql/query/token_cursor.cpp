@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/query/database_name.h"
+#include "common/database_name.h"
 
 namespace fenceline {
 namespace {

@@ -59,7 +59,9 @@ constexpr auto assignment = build<Assignment>(
       setting_value)) |
     ("schema"_k[store(&Assignment::name, "search_path")] >> setting_value) |
     ("names"_k[store(&Assignment::name, "client_encoding")] >> setting_value) |
-    unsupported("role|authorization|constraints|transaction snapshot", "SET {}"));
+    ("role"_k[store(&Assignment::name, "role")] >>
+     choose<std::string>(string_literal, label)[append(&Assignment::values)]) |
+    unsupported("authorization|constraints|transaction snapshot", "SET {}"));
 
 constexpr auto make_mode(const char* name, auto on_phrase, auto off_phrase) {
   return (on_phrase[append_value("on")] |
@@ -84,8 +86,8 @@ constexpr auto set = build<Set>(
 
 constexpr auto reset = build<Set>(
     "reset"_k[store(&Set::command_tag, "RESET")] >>
-    ("session authorization|role"_k |
-     build<Assignment>(setting_name[store(&Assignment::name)])[append(&Set::assignments)]));
+    build<Assignment>("session authorization"_k[store(&Assignment::name, "role")] |
+                      setting_name[store(&Assignment::name)])[append(&Set::assignments)]);
 
 constexpr auto show = build<Show>("show"_k >> ("all"_k | setting_name[store(&Show::name)]));
 

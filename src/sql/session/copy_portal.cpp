@@ -142,6 +142,7 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   }
 
   Task<Status> start_table_output(const TableEntry& entry) {
+    session_.transaction.record_read(true, nullptr);
     if (context_.latest_snapshot)
       CO_RETURN_IF_ERROR(
           co_await check_definition_current(context_, copy_.table, kSelectPrivilege));

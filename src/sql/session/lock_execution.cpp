@@ -32,11 +32,34 @@ Task<Status> lock_named_table(StatementContext& context, const TableName& name, 
                                                                                 lock.wait_policy);
 }
 
+/// A reader blocks no DDL. It instead keeps the definitions of its snapshot, as the lock would.
+Task<Status> hold_definitions(SessionState& session, const std::vector<TableName>& names) {
+  // The first context pins a snapshot if there is none.
+  CO_RETURN_IF_ERROR(co_await session.make_context());
+  session.transaction.hold_definitions();
+  CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
+  for (const TableName& name : names) {
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, name));
+    CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, parent.value_or(name)));
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+    if (get_privileges(*context.authorization, *version->definition) == 0)
+      co_return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for table {}",
+                           name.name);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> execute_lock(SessionState& session, const utility::LockTables& statement) {
   SessionTransaction& transaction = session.transaction;
   if (!session.is_implicit_block) CO_RETURN_IF_ERROR(transaction.check_in_block(kCommand));
+  if (const SettingsState::Pointer settings = session.settings.get_current();
+      statement.mode == LockMode::kAccessShare && settings->is_transaction_read_only() &&
+      !settings->as_of && settings->get_isolation_level() == IsolationLevel::kRepeatableRead &&
+      !transaction.find_writer()) {
+    co_return co_await hold_definitions(session, statement.tables);
+  }
   CO_RETURN_IF_ERROR(transaction.check_writable(kCommand));
   const bool had_snapshot = transaction.has_taken_snapshot();
   CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());

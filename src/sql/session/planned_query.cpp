@@ -26,6 +26,7 @@ PlannedQuery::PlannedQuery(std::string sql, std::vector<DataType> parameter_type
 bool PlannedQuery::is_current(const StatementContext& context) const {
   return validated_lsn_ == context.snapshot->get_lsn() && !context.transaction &&
          !context.latest_snapshot && !context.past_tables &&
+         validated_role_ == context.authorization->user_id &&
          search_path_ == context.settings->search_path;
 }
 
@@ -52,6 +53,11 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
           context, table.name, table.view_owner ? 0 : table.privileges));
     CO_RETURN_IF_ERROR(check_privileges(*context.authorization, table));
   }
+  if (context.latest_snapshot) {
+    session.transaction.record_read(!plan_->get_table_dependencies().empty(),
+                                    plan_->reads_catalog() ? context.latest_snapshot : nullptr);
+  }
+  validated_role_ = context.authorization->user_id;
   if (!context.transaction && !context.past_tables) validated_lsn_ = context.snapshot->get_lsn();
   co_return Status();
 }

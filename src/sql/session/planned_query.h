@@ -60,6 +60,7 @@ class PlannedQuery {
   FormatOptions format_options_;
   /// The committed position at which `update_plan` last succeeded.
   std::optional<Lsn> validated_lsn_;
+  UserId validated_role_;
 };
 
 }  // namespace fenceline

@@ -17,6 +17,10 @@ Session::~Session() = default;
 
 const std::shared_ptr<MemoryAccount>& Session::get_memory_account() const { return state_->memory; }
 
+Status Session::set_role_defaults(const std::map<std::string, std::string>& values) {
+  return state_->settings.set_role_defaults(values);
+}
+
 Status Session::set_parameter(std::string_view name, std::string_view value) {
   RETURN_IF_ERROR(validate_text(name));
   // application_name replaces every byte that is not ASCII.

@@ -42,6 +42,8 @@ class Session {
   /// What the buffers of the connection charge.
   const std::shared_ptr<MemoryAccount>& get_memory_account() const;
 
+  /// Applies the values of ALTER ROLE ... SET. It precedes `set_parameter`.
+  [[nodiscard]] Status set_role_defaults(const std::map<std::string, std::string>& values);
   /// Sets a start-up parameter, which RESET restores.
   [[nodiscard]] Status set_parameter(std::string_view name, std::string_view value);
 

@@ -8,6 +8,7 @@
 #include "replication/replication_status.h"
 #include "sql/dialect/as_of_evaluation.h"
 #include "sql/query/authorization.h"
+#include "sql/query/past_tables.h"
 #include "sql/query/sequence_access.h"
 
 namespace fenceline {
@@ -56,6 +57,25 @@ void SessionState::update_server_values() {
   was_primary_ |= is_primary;
   settings.set_server_values(
       !is_primary, authorization_ ? authorization_->is_superuser : identity.is_superuser_at_login);
+}
+
+Task<Status> SessionState::update_role() {
+  const std::string& role = authorization_ ? authorization_->role_name : identity.user;
+  if (role == get_role_name(*settings.get_current(), identity)) co_return Status();
+  // Unlike `make_context`, this pins no snapshot.
+  if (!transaction.get_pinned_snapshot()) CO_RETURN_IF_ERROR(co_await wait_for_freshness());
+  StatementContext context{.catalog = &services.catalog,
+                           .system_cache = services.system_cache.get(),
+                           .snapshot = services.catalog.get_snapshot(),
+                           .transaction = transaction.find_writer(),
+                           .settings = settings.get_current(),
+                           .authorization = authorization_,
+                           .interruption = activity.get_interruption()};
+  CO_RETURN_IF_ERROR(co_await update_authorization(context, identity));
+  authorization_ = context.authorization;
+  authorization_lsn_.reset();
+  update_server_values();
+  co_return Status();
 }
 
 Task<Status> SessionState::commit_transaction() {
@@ -178,10 +198,15 @@ Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* qu
   if (transaction.get_pinned_snapshot()) context.latest_snapshot = services.catalog.get_snapshot();
   if (context.transaction) CO_RETURN_IF_ERROR(context.transaction->check_locks());
   const Lsn newest_lsn = context.get_newest_snapshot().get_lsn();
-  if (context.transaction || authorization_lsn_ != newest_lsn) {
+  if (context.transaction || authorization_lsn_ != newest_lsn ||
+      authorization_->role_name != get_role_name(*context.settings, identity)) {
     CO_RETURN_IF_ERROR(co_await update_authorization(context, identity));
     authorization_ = context.authorization;
     authorization_lsn_ = context.transaction ? std::nullopt : std::optional(newest_lsn);
+  }
+  if (transaction.holds_definitions()) {
+    context.past_tables = std::make_shared<PastTables>(
+        PastTables::Snapshots{{"", context.snapshot}}, services.catalog.get_history());
   }
   const bool has_clause = query != nullptr && query->may_have_as_of_clause();
   // set_config() must be able to replace a position that has expired.

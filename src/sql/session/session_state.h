@@ -23,6 +23,8 @@ struct SessionState {
   void start_statement();
   /// Brings in_hot_standby and is_superuser up to date.
   void update_server_values();
+  /// Follows a statement that may have set the parameter `role`. See `update_authorization`.
+  Task<Status> update_role();
 
   /// Returns the context of a statement that reads from now on, after the wait that the settings
   /// require. `query` is null for any other statement. Errors: kSerializationFailure if this server

@@ -77,6 +77,20 @@ void SessionTransaction::release_unread_snapshot() {
 void SessionTransaction::forget_snapshot() {
   pinned_snapshot_.reset();
   has_taken_snapshot_ = has_read_snapshot_ = is_snapshot_latest_ = false;
+  catalog_snapshot_.reset();
+  has_read_table_ = holds_definitions_ = false;
+}
+
+void SessionTransaction::record_read(bool reads_table,
+                                     std::shared_ptr<const CatalogSnapshot> catalog_snapshot) {
+  has_read_table_ |= reads_table;
+  if (catalog_snapshot) catalog_snapshot_ = std::move(catalog_snapshot);
+}
+
+void SessionTransaction::hold_definitions() {
+  FENCELINE_ASSERT(pinned_snapshot_ && !writer_);
+  if (!std::exchange(holds_definitions_, true) && !has_read_table_ && catalog_snapshot_)
+    pinned_snapshot_ = catalog_snapshot_;
 }
 
 Status SessionTransaction::check_writable(std::string_view command) const {
@@ -91,7 +105,7 @@ Status SessionTransaction::check_writable(std::string_view command) const {
                       "cannot execute {} in a read-only transaction: fenceline.as_of is set",
                       command);
   }
-  if (!settings.is_transaction_read_only()) return {};
+  if (!settings.is_transaction_read_only() && !holds_definitions_) return {};
   return make_error(ErrorCode::kReadOnlyTransaction, "cannot execute {} in a read-only transaction",
                     command);
 }

@@ -61,6 +61,15 @@ class SessionTransaction {
   /// The committed state that a REPEATABLE READ transaction reads, or null.
   const CatalogSnapshot* get_pinned_snapshot() const { return pinned_snapshot_.get(); }
 
+  /// Follows `take_snapshot` in a statement of REPEATABLE READ. `catalog_snapshot` has the
+  /// definitions that its system catalogs show, and is null if it reads none.
+  void record_read(bool reads_table, std::shared_ptr<const CatalogSnapshot> catalog_snapshot);
+  /// For a read-only transaction with a pinned snapshot. Makes its further statements read that
+  /// snapshot as a past position, also in the system catalogs. If it has read no table yet, the
+  /// snapshot first advances to the one whose definitions it has last seen in those catalogs.
+  void hold_definitions();
+  bool holds_definitions() const { return holds_definitions_; }
+
   /// Null until the transaction writes.
   Transaction* find_writer() const { return writer_.get(); }
   /// Increases with each write, each rollback to a savepoint and each end of a transaction.
@@ -142,6 +151,9 @@ class SessionTransaction {
   bool has_read_snapshot_ = false;
   bool is_snapshot_latest_ = false;
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
+  std::shared_ptr<const CatalogSnapshot> catalog_snapshot_;
+  bool has_read_table_ = false;
+  bool holds_definitions_ = false;
   std::shared_ptr<Transaction> writer_;
   std::uint64_t change_sequence_ = 0;
   DescribedTables described_tables_;

@@ -1,8 +1,8 @@
 #include "sql/session/settings_state.h"
 
-#include <absl/strings/match.h>
-
 #include <algorithm>
+
+#include "sql/query/setting_values.h"
 
 namespace fenceline {
 namespace {
@@ -45,6 +45,16 @@ Status SettingsState::modify(bool is_local, auto change) {
   return {};
 }
 
+Status SettingsState::set_role_defaults(const std::map<std::string, std::string>& values) {
+  SessionSettings settings = *initial_;
+  // ALTER ROLE has checked the permission.
+  settings.is_superuser = true;
+  for (const auto& [name, value] : values) RETURN_IF_ERROR(apply_setting(settings, name, value));
+  settings.is_superuser = initial_->is_superuser;
+  *this = SettingsState(std::move(settings));
+  return {};
+}
+
 Status SettingsState::set_initial(std::string_view name, std::string_view value) {
   RETURN_IF_ERROR(set(name, value, false));
   end_transaction(true);
@@ -53,10 +63,7 @@ Status SettingsState::set_initial(std::string_view name, std::string_view value)
 }
 
 Status SettingsState::set(std::string_view name, std::string_view value, bool is_local) {
-  const bool is_transaction_mode = absl::StartsWithIgnoreCase(name, "transaction_") &&
-                                   !name.contains('.') &&
-                                   !absl::EqualsIgnoreCase(name, "transaction_timeout");
-  RETURN_IF_ERROR(modify(is_local || is_transaction_mode, [&](SessionSettings& settings) {
+  RETURN_IF_ERROR(modify(is_local || is_transaction_mode(name), [&](SessionSettings& settings) {
     return apply_setting(settings, name, value);
   }));
   if (get_setting(*initial_, name)) return {};
@@ -93,6 +100,7 @@ void SettingsState::reset_all() {
     const SessionSettings previous = std::exchange(settings, *initial_);
     settings.isolation_level = previous.isolation_level;
     settings.is_read_only = previous.is_read_only;
+    settings.role = previous.role;
     return Status();
   });
 }

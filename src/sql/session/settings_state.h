@@ -27,11 +27,13 @@ class SettingsState {
 
   const Pointer& get_current() const { return version_.current; }
 
+  /// Applies the values of ALTER ROLE ... SET, before any other.
+  [[nodiscard]] Status set_role_defaults(const std::map<std::string, std::string>& values);
   /// Sets a start-up parameter.
   [[nodiscard]] Status set_initial(std::string_view name, std::string_view value);
   [[nodiscard]] Status set(std::string_view name, std::string_view value, bool is_local);
   [[nodiscard]] Status reset(std::string_view name, bool is_local);
-  /// Keeps the modes of the current transaction.
+  /// Keeps the role, and the modes of the current transaction.
   void reset_all();
   /// Updates the values that no statement sets.
   void set_server_values(bool is_hot_standby, bool is_superuser);

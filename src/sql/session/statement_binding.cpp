@@ -97,38 +97,47 @@ bool is_sent_after_commit(const StatementBody* body) {
          std::get_if<utility::DiscardAll>(command) || std::get_if<utility::NoOperation>(command);
 }
 
-Task<Result<CommandResult>> execute_set_config(SessionState& session,
-                                               std::shared_ptr<QueryPortal> arguments) {
-  CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> row, co_await arguments->fetch_batch(1));
-  std::vector<Value> values(arguments->get_result_columns().size());
-  for (std::size_t index = 0; row && index < values.size(); ++index)
-    values[index] = row->columns[index]->get_value(row->offset);
+/// Replaces the last three `values`, the arguments of set_config, by its result.
+Status call_set_config(SessionState& session, std::vector<Value>& values) {
   const std::span<const Value> last_values = std::span(values).last(3);
   const auto* name = std::get_if<std::string>(&last_values[0]);
   if (name == nullptr)
-    co_return make_error(ErrorCode::kNullValueNotAllowed, "SET requires parameter name");
+    return make_error(ErrorCode::kNullValueNotAllowed, "SET requires parameter name");
   std::optional<std::string_view> value;
   if (!is_null(last_values[1])) value = std::get<std::string>(last_values[1]);
   const bool is_local = last_values[2] == Value(std::int64_t{1});
-  CO_RETURN_IF_ERROR(assign_setting(session, *name, value, is_local));
-  CO_ASSIGN_OR_RETURN(const SettingValue setting,
-                      get_setting(*session.settings.get_current(), *name));
+  RETURN_IF_ERROR(assign_setting(session, *name, value, is_local));
+  ASSIGN_OR_RETURN(const SettingValue setting, get_setting(*session.settings.get_current(), *name));
   values.resize(values.size() - last_values.size());
   values.emplace_back(setting.value);
+  return {};
+}
+
+Task<Result<CommandResult>> execute_set_config(SessionState& session,
+                                               std::shared_ptr<QueryPortal> arguments) {
+  CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> row, co_await arguments->fetch_batch(1));
+  if (!row) co_return CommandResult{"SELECT 0"};
+  std::vector<Value> values;
+  for (const auto& column : row->columns) values.push_back(column->get_value(row->offset));
+  CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> next_row, co_await arguments->fetch_batch(1));
+  if (next_row)
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "set_config() for several rows is not supported");
+  CO_RETURN_IF_ERROR(call_set_config(session, values));
+  CO_RETURN_IF_ERROR(co_await session.update_role());
   co_return CommandResult{"SELECT 1", make_text_rows({values})};
 }
 
 Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statement& statement) {
   const std::string_view tag = ddl::get_command_tag(statement);
   CO_RETURN_IF_ERROR(session.transaction.check_writable(tag));
+  const bool is_in_block = session.transaction.is_open() || session.is_implicit_block;
   if (const auto* index = std::get_if<ddl::CreateIndex>(&statement);
-      index && index->is_concurrent &&
-      (session.transaction.is_open() || session.is_implicit_block)) {
+      index && index->is_concurrent && is_in_block) {
     co_return make_error(ErrorCode::kActiveTransaction,
                          "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
   }
-  if (std::holds_alternative<ddl::PurgeHistory>(statement) &&
-      (session.transaction.is_open() || session.is_implicit_block)) {
+  if (std::holds_alternative<ddl::PurgeHistory>(statement) && is_in_block) {
     co_return make_error(ErrorCode::kActiveTransaction,
                          "PURGE HISTORY cannot run inside a transaction block");
   }
@@ -140,6 +149,7 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   // DDL reads only definitions. `writer` refuses a table that changed after a pinned snapshot.
   if (context.latest_snapshot) context.snapshot = std::exchange(context.latest_snapshot, nullptr);
   ddl::Environment environment{std::move(context), session.planner, session.notices};
+  environment.is_in_block = is_in_block;
   Status status = co_await ddl::execute_statement(environment, statement);
   CO_RETURN_IF_ERROR(co_await session.transaction.finish_write(std::move(status)));
   if (const auto& index = environment.unfinished_index) {
@@ -147,6 +157,10 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
     environment.context = {};
     writer.reset();
     CO_RETURN_IF_ERROR(co_await commit_and_wait_for_index(session, index->table, index->name));
+  }
+  if (environment.must_commit) {
+    writer.reset();
+    CO_RETURN_IF_ERROR(co_await session.commit_transaction());
   }
   co_return CommandResult{std::string(tag)};
 }

@@ -3,7 +3,6 @@
 #include <absl/functional/overload.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <absl/strings/str_join.h>
 
 #include "sql/activity/advisory_locks.h"
 #include "sql/query/sequence_access.h"
@@ -28,10 +27,7 @@ Status apply_assignments(SessionState& session, const std::vector<utility::Assig
                          bool is_local) {
   for (const auto& [name, values] : assignments) {
     std::optional<std::string> value;
-    if (!values.empty()) {
-      value = absl::EqualsIgnoreCase(name, "search_path") ? format_name_list(values)
-                                                          : absl::StrJoin(values, ", ");
-    }
+    if (!values.empty()) value = join_setting_values(name, values);
     RETURN_IF_ERROR(assign_setting(session, name, value, is_local));
   }
   return {};
@@ -72,6 +68,7 @@ Status copy_transaction_modes(SettingsState& settings, SessionSettings source) {
 
 Execution execute(SessionState& session, const utility::Set& set) {
   CO_RETURN_IF_ERROR(apply_assignments(session, set.assignments, set.is_local));
+  CO_RETURN_IF_ERROR(co_await session.update_role());
   co_return CommandResult{std::string(set.command_tag)};
 }
 
@@ -183,6 +180,7 @@ Execution execute(SessionState& session, const utility::DiscardAll&) {
     locks->release_session_locks();
   session.transaction.get_portals().remove_all_named();
   session.statements.remove_all_named();
+  CO_RETURN_IF_ERROR(session.settings.reset("role", false));
   session.settings.reset_all();
   session.sequences->discard_values();
   co_return CommandResult{"DISCARD ALL"};

@@ -93,6 +93,8 @@ struct SettingCall {
 
 struct SettingCalls {
   std::vector<SettingCall> calls;
+  /// The text after FROM.
+  std::string source;
 };
 
 constexpr auto setting_call = build<SettingCall>(
@@ -101,7 +103,8 @@ constexpr auto setting_call = build<SettingCall>(
     -("as"_k >> label[store(&SettingCall::alias)]));
 
 constexpr auto setting_calls =
-    build<SettingCalls>("select"_k >> comma_separated(setting_call[append(&SettingCalls::calls)]));
+    build<SettingCalls>("select"_k >> comma_separated(setting_call[append(&SettingCalls::calls)]) >>
+                        -("from"_k >> query[store(&SettingCalls::source)]));
 
 }  // namespace
 
@@ -124,6 +127,7 @@ std::optional<SetConfigRewrite> rewrite_set_config(std::string_view sql) {
   rewrite.has_subquery = std::ranges::count_if(*tokens, [](const Token& token) {
                            return token.is_keyword("select") || token.is_keyword("table");
                          }) > 1;
+  rewrite.has_subquery |= !query->source.empty();
   for (const SettingCall& call : query->calls) {
     const std::vector<std::string>& arguments = call.arguments;
     rewrite.columns.push_back({call.alias.value_or(call.function), {TypeId::kText}});
@@ -132,6 +136,7 @@ std::optional<SetConfigRewrite> rewrite_set_config(std::string_view sql) {
     } else if (&call == &query->calls.back() && arguments.size() == 3) {
       rewrite.sql += fmt::format("CAST({} AS text), CAST({} AS text), CAST({} AS boolean)",
                                  arguments[0], arguments[1], arguments[2]);
+      if (!query->source.empty()) rewrite.sql += " FROM " + query->source;
       return rewrite;
     } else {
       break;

@@ -90,7 +90,7 @@ TEST(DdlStatement, names_each_unsupported_feature) {
       {"CREATE TEMP TABLE t (a int)", "TEMP"},
       {"CREATE UNIQUE INDEX CONCURRENTLY ON t (a)", "UNIQUE INDEX"},
       {"CREATE INDEX ON t (lower(a))", "expression"},
-      {"CREATE VIEW v AS SELECT 1", "VIEW"},
+      {"CREATE MATERIALIZED VIEW v AS SELECT 1", "VIEW"},
       {"ALTER TABLE t ALTER a TYPE text", "TYPE"},
       {"ALTER TABLE t ADD PRIMARY KEY USING INDEX i", "USING INDEX"},
       {"GRANT SELECT ON t TO u WITH GRANT OPTION", "GRANT OPTION"},

@@ -76,6 +76,10 @@ Bound bind_subscript(const Expression& expression, Scope& scope) {
   const bool is_slice = operands.size() == 3;
   if (expression.arguments[0].kind == kSubscript)
     throw_unsupported("a repeated subscript", expression.position);
+  if (has_id(operands[0]->type, TypeId::kName) && !is_slice &&
+      expression.arguments[1].kind == kNumber && expression.arguments[1].text == "0")
+    return coerce(binder, coerce(binder, operands[0], kTextType), {TypeId::kChar},
+                  CastContext::kExplicit);
   if (is_vector(operands[0]->type) && !is_slice) {
     const Bound one = binder.create_constant(kIntegerType, std::int64_t{1});
     operands = {call_function(binder, "unnest", {operands[0]}),

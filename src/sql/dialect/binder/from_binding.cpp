@@ -2,13 +2,13 @@
 #include <array>
 #include <ranges>
 
+#include "common/database_name.h"
 #include "sql/dialect/binder/binding.h"
 #include "sql/dialect/binder/monitoring_functions.h"
 #include "sql/dialect/binder/view_binding.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/as_of_grammar.h"
 #include "sql/dialect/parser/grammar.h"
-#include "sql/query/database_name.h"
 #include "sql/query/partition_tables.h"
 
 namespace fenceline::dialect {

@@ -17,6 +17,16 @@ bool is_searched(const ScopeTable* table, std::string_view qualifier) {
   return qualifier.empty() ? table->has_visible_columns : table->name == qualifier;
 }
 
+/// The first column of a catalog is NULL only where an outer join has found no row.
+const ScopeColumn* make_table_oid(Binder& binder, const ScopeTable& table) {
+  constexpr DataType kOidType{TypeId::kOid};
+  const Bound is_present =
+      binder.create_node(BoundKind::kIs, kBooleanType, {&table.columns[0].value, 1}, "NOT NULL");
+  const Bound oid = binder.create_constant(kOidType, std::int64_t{table.relation->catalog_oid});
+  return binder.scratch.create_object(ScopeColumn{
+      "tableoid", make_case(binder, {is_present, oid, binder.create_constant(kOidType, Null())})});
+}
+
 const ScopeColumn* find_column(Scope& scope, const Expression& reference) {
   const ScopeColumn* found = nullptr;
   for (ScopeTable* table : scope.tables) {
@@ -30,6 +40,9 @@ const ScopeColumn* find_column(Scope& scope, const Expression& reference) {
       }
       table->is_read = true;
     }
+    if (found == nullptr && table->relation && table->relation->catalog_oid != 0 &&
+        reference.text == "tableoid")
+      found = make_table_oid(scope.binder, *table);
     if (found == nullptr && !reference.qualifier.empty()) {
       throw_error_at(reference.position, ErrorCode::kUndefinedColumn, "column {}.{} does not exist",
                      reference.qualifier, reference.text);

@@ -3,12 +3,18 @@
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
+#include "sql/query/past_tables.h"
 
 namespace fenceline {
 
 StatementContext make_catalog_context(StatementContext context) {
   const CatalogSnapshot& pinned = *context.snapshot;
   const CatalogSnapshot& latest = context.get_newest_snapshot();
+  // See `SessionTransaction::hold_definitions`.
+  if (context.past_tables && context.past_tables->find_snapshot({}) == &pinned) {
+    context.past_tables.reset();
+    return context;
+  }
   if (&latest == &pinned) return context;
   std::vector<TableChange> changes;
   for (const TableEntry* entry : pinned.list_tables()) {

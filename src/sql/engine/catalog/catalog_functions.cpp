@@ -1,6 +1,4 @@
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 
@@ -16,10 +14,8 @@
 #include "sql/engine/session_functions.h"
 #include "sql/query/lexer.h"
 #include "sql/query/name_resolution.h"
-#include "sql/query/privileges.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/setting_values.h"
-#include "sql/query/system_definition.h"
 #include "sql/query/token_cursor.h"
 #include "sql/query/view_query.h"
 
@@ -46,17 +42,6 @@ std::optional<Oid> find_oid_argument(Call call) {
   if (text == nullptr) return call.get_oid(0);
   Oid oid = 0;
   return absl::SimpleAtoi(*text, &oid) ? std::optional(oid) : std::nullopt;
-}
-
-/// Argument `index` is an OID, for which the result may be null, or a name.
-const CatalogRelation* resolve_relation(Call call, std::size_t index = 0) {
-  const auto* text = std::get_if<std::string>(&call.arguments[index]);
-  Oid oid = text == nullptr ? call.get_oid(index) : 0;
-  if (text == nullptr || absl::SimpleAtoi(*text, &oid)) return call.objects->find_relation(oid);
-  const TableName name = get_or_throw(parse_relation_name(*text));
-  const CatalogRelation* relation = call.objects->find_relation(name);
-  if (relation == nullptr) throw_error(make_undefined_table_error(name).error());
-  return relation;
 }
 
 Value make_regclass(Call call, const CatalogRelation& relation) {
@@ -108,7 +93,7 @@ Value cast_to_regproc(Call call) {
   const std::optional<Oid> number = find_oid_argument(call);
   const Oid oid =
       number ? *number : find_function_oid(absl::StripPrefix(call.get_text(0), "pg_catalog."));
-  if (find_function_name(oid).empty()) {
+  if (number != 0 && find_function_name(oid).empty()) {
     throw_error(ErrorCode::kFeatureNotSupported,
                 "regproc is supported only for the I/O functions of types");
   }
@@ -137,8 +122,13 @@ Value format_type(Call call) {
 }
 
 std::string format_key(const CatalogRelation& index) {
-  const auto names = index.columns | std::views::transform(&ColumnDefinition::name);
-  return fmt::format("({})", fmt::join(names | std::views::transform(quote_identifier), ", "));
+  const auto names = index.columns | std::views::transform(&ColumnDefinition::name) |
+                     std::views::transform(quote_identifier);
+  std::string key =
+      fmt::format("({})", fmt::join(names | std::views::take(index.key_column_count), ", "));
+  if (index.key_column_count == index.columns.size()) return key;
+  return fmt::format("{} INCLUDE ({})", key,
+                     fmt::join(names | std::views::drop(index.key_column_count), ", "));
 }
 
 /// The optional arguments are a column number, or 0, and whether to omit a visible schema.
@@ -155,8 +145,9 @@ Value get_index_definition(Call call) {
   const std::string table_name = has_options && call.get_integer(2) != 0
                                      ? call.objects->format_name(table)
                                      : quote_qualified_name(table.name);
-  return fmt::format("CREATE {}INDEX {} ON {} USING btree {}", index->is_unique ? "UNIQUE " : "",
-                     quote_identifier(index->name.name), table_name, format_key(*index));
+  return fmt::format("CREATE {}INDEX {} ON {}{} USING btree {}", index->is_unique ? "UNIQUE " : "",
+                     quote_identifier(index->name.name), table.has_partitions ? "ONLY " : "",
+                     table_name, format_key(*index));
 }
 
 /// The optional argument selects a layout in PostgreSQL. A view keeps that of its statement.
@@ -188,7 +179,8 @@ Value get_partition_key(Call call) {
 
 Value get_partition_condition(Call call) {
   const CatalogRelation* relation = resolve_relation(call);
-  if (relation == nullptr || relation->parent == 0) return Null();
+  if (relation == nullptr || relation->parent == 0 || relation->kind != RelationKind::kTable)
+    return Null();
   const TableDefinition& parent = *call.objects->find_relation(relation->parent)->definition;
   return "(" +
          format_check(parent, {"", relation->partition.condition, {parent.partition_column}}) + ")";
@@ -212,43 +204,6 @@ Value check_table_visibility(Call call) {
 Value find_user_name(Call call) {
   const std::string_view name = call.objects->find_user_name(call.get_oid(0));
   return name.empty() ? fmt::format("unknown (OID={})", call.get_oid(0)) : std::string(name);
-}
-
-std::uint8_t parse_privileges(std::string_view text, std::uint8_t valid_privileges) {
-  static const std::map<std::string, std::uint8_t> kPrivileges = {
-      {"USAGE", kUsagePrivilege},   {"SELECT", kSelectPrivilege}, {"INSERT", kInsertPrivilege},
-      {"UPDATE", kUpdatePrivilege}, {"DELETE", kDeletePrivilege}, {"TRUNCATE", kTruncatePrivilege}};
-  std::uint8_t privileges = 0;
-  for (const std::string_view word : absl::StrSplit(text, ',')) {
-    const auto privilege =
-        kPrivileges.find(absl::AsciiStrToUpper(absl::StripAsciiWhitespace(word)));
-    if (privilege == kPrivileges.end() || (privilege->second & valid_privileges) == 0)
-      throw_error(ErrorCode::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", word);
-    privileges |= privilege->second;
-  }
-  return privileges;
-}
-
-/// The arguments are an optional user, the table and a list of privileges, of which one suffices.
-template <std::uint8_t kValidPrivileges>
-Value check_privilege(Call call) {
-  SessionAuthorization user = *call.context.authorization;
-  const std::size_t table_index = call.arguments.size() - 2;
-  if (table_index != 0) {
-    const UserDefinition* named = user.system->find_user(call.get_text(0));
-    if (named == nullptr)
-      throw_error(ErrorCode::kUndefinedObject, "role \"{}\" does not exist", call.get_text(0));
-    user.user_id = named->id;
-    user.is_superuser = named->is_superuser;
-  }
-  const CatalogRelation* relation = resolve_relation(call, table_index);
-  if (relation == nullptr) return Null();
-  if (relation->parent != 0) relation = call.objects->find_relation(relation->parent);
-  std::uint8_t held = 0;
-  if (relation->kind == RelationKind::kView) held = kSelectPrivilege;
-  if (relation->definition) held = get_privileges(user, *relation->definition);
-  return make_boolean((held & parse_privileges(call.get_text(table_index + 1), kValidPrivileges)) !=
-                      0);
 }
 
 /// Indexes are stored within the blocks of their table, so they have no size of their own.
@@ -312,6 +267,16 @@ Value get_null(Call) { return Null(); }
 
 }  // namespace
 
+const CatalogRelation* resolve_relation(Call call, std::size_t index) {
+  const auto* text = std::get_if<std::string>(&call.arguments[index]);
+  Oid oid = text == nullptr ? call.get_oid(index) : 0;
+  if (text == nullptr || absl::SimpleAtoi(*text, &oid)) return call.objects->find_relation(oid);
+  const TableName name = get_or_throw(parse_relation_name(*text));
+  const CatalogRelation* relation = call.objects->find_relation(name);
+  if (relation == nullptr) throw_error(make_undefined_table_error(name).error());
+  return relation;
+}
+
 std::vector<SessionFunction> declare_catalog_functions() {
   return {
       {"regclass(text) regclass", cast_to_regclass},
@@ -347,14 +312,6 @@ std::vector<SessionFunction> declare_catalog_functions() {
          const Oid oid = call.get_oid(0);
          return oid == kDefaultCollationOid || oid == kCCollationOid ? make_boolean(true) : Value();
        }},
-      {"has_table_privilege(oid, text) bool", check_privilege<kAllPrivileges>},
-      {"has_table_privilege(text, text) bool", check_privilege<kAllPrivileges>},
-      {"has_table_privilege(name, oid, text) bool", check_privilege<kAllPrivileges>},
-      {"has_table_privilege(name, text, text) bool", check_privilege<kAllPrivileges>},
-      {"has_sequence_privilege(oid, text) bool", check_privilege<kSequencePrivileges>},
-      {"has_sequence_privilege(text, text) bool", check_privilege<kSequencePrivileges>},
-      {"has_sequence_privilege(name, oid, text) bool", check_privilege<kSequencePrivileges>},
-      {"has_sequence_privilege(name, text, text) bool", check_privilege<kSequencePrivileges>},
       {"pg_relation_size(oid) int8", get_table_size},
       {"pg_relation_size(text) int8", get_table_size},
       {"pg_table_size(oid) int8", get_table_size},
@@ -376,6 +333,7 @@ std::vector<SessionFunction> declare_catalog_functions() {
       // Comments on roles, statistics objects and publications cannot be created.
       {"shobj_description(oid, name) text", get_null},
 
+      {"pg_get_triggerdef(oid, bool) text", get_null},
       {"pg_get_statisticsobjdef_columns(oid) text", get_null},
       {"pg_relation_is_publishable(oid) bool", [](Call) { return make_boolean(false); }},
   };

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/crc/crc32c.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
 
@@ -9,12 +10,11 @@
 #include "sql/query/lexer.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/system_definition.h"
+#include "transaction/table_editor.h"
 
 namespace fenceline {
 namespace {
 
-/// PostgreSQL's FirstNormalObjectId.
-constexpr Oid kFirstAssignedOid = 16384;
 /// Some clients read an OID as a signed integer.
 constexpr Oid kAssignedOidCount = (Oid{1} << 31) - kFirstAssignedOid;
 constexpr Oid kPublicSchemaOid = 2200;
@@ -75,6 +75,10 @@ class ObjectCollector {
     if (definition.view) table.kind = RelationKind::kView;
     table.comment = definition.comment;
     objects_->relations_by_id[entry.id] = &table;
+    // pg_dump reads a table with partitions only through those.
+    table.has_partitions =
+        (definition.has_partition_tables || !definition.listed_partition_tables.empty()) &&
+        summary.partition_tables.size() == summary.partition_count;
     if (!definition.primary_key.empty()) {
       add_index(entry.id, table,
                 {definition.primary_key_name, definition.primary_key, IndexKind::kUniqueConstraint,
@@ -89,16 +93,50 @@ class ObjectCollector {
 
   /// Follows `add_table` for all tables, whose names take precedence.
   void add_partition_tables(const TableSummary& summary) {
-    const CatalogRelation& parent = objects_->relations.at(summary.entry.name);
+    CatalogRelation& parent = objects_->relations.at(summary.entry.name);
+    parent.has_partitions &=
+        std::ranges::none_of(summary.partition_tables, [&](const PartitionSummary& partition) {
+          return objects_->relations.contains({parent.name.schema, partition.name});
+        });
+    if (!parent.has_partitions) return;
+    const TableDefinition& definition = *summary.definition;
     for (const PartitionSummary& partition : summary.partition_tables) {
       const std::string& name = partition.name;
-      if (objects_->relations.contains({parent.name.schema, name})) continue;
-      add_relation({.oid = assign_oid(fmt::format("partition {} {}", summary.entry.id.value, name)),
-                    .name = {parent.name.schema, name},
-                    .owner = parent.owner,
-                    .columns = parent.columns,
-                    .parent = parent.oid,
-                    .partition = partition});
+      CatalogRelation& table = add_relation(
+          {.oid = assign_oid(fmt::format("partition {} {}", summary.entry.id.value, name)),
+           .name = {parent.name.schema, name},
+           .owner = parent.owner,
+           .columns = parent.columns,
+           .parent = parent.oid,
+           .partition = partition});
+      for (ColumnDefinition& column : table.columns) column.comment.clear();
+      if (!definition.primary_key.empty())
+        partition_indexes_.push_back({&table, definition.primary_key_name, "pkey"});
+      for (const IndexDefinition& index : definition.indexes)
+        partition_indexes_.push_back(
+            {&table, index.name, index.kind == IndexKind::kUniqueConstraint ? "key" : "idx"});
+    }
+  }
+
+  /// Follows all other relations. An index of a partition has no stored name, and gets a free one.
+  void add_partition_indexes() {
+    for (const auto& [table, parent_name, label] : partition_indexes_) {
+      CatalogRelation& parent = objects_->relations.at({table->name.schema, parent_name});
+      CatalogRelation index = parent;
+      std::vector<std::string> columns;
+      for (const ColumnDefinition& column : index.columns) {
+        if (!index.is_primary_key) columns.push_back(column.name);
+      }
+      for (int attempt = 0; objects_->relations.contains(index.name); ++attempt)
+        index.name.name =
+            make_object_name(table->name.name, absl::StrJoin(columns, "_"), label, attempt);
+      index.oid = assign_oid(fmt::format("partition index {} {}", table->oid, parent.oid));
+      index.table = table->oid;
+      index.parent = parent.oid;
+      index.comment.clear();
+      index.has_partitions = false;
+      parent.has_partitions = true;
+      add_relation(std::move(index));
     }
   }
 
@@ -121,6 +159,12 @@ class ObjectCollector {
   std::shared_ptr<CatalogObjects> get_objects() const { return objects_; }
 
  private:
+  struct PartitionIndex {
+    const CatalogRelation* table;
+    std::string parent_name;
+    std::string_view label;
+  };
+
   Oid assign_oid(std::string_view identity) {
     return choose_oid(identity, [&](Oid oid) { return used_oids_.insert(oid).second; });
   }
@@ -128,6 +172,11 @@ class ObjectCollector {
   CatalogRelation& add_relation(CatalogRelation relation) {
     CatalogRelation& added = objects_->relations[relation.name];
     added = std::move(relation);
+    added.first_default_oid = next_default_oid_;
+    next_default_oid_ += static_cast<Oid>(added.columns.size());
+    // The schema may have been dropped after a transaction's snapshot.
+    if (const std::string& schema = added.name.schema; !objects_->schemas.contains(schema))
+      objects_->schemas[schema] = assign_oid("schema " + schema);
     objects_->relations_by_oid[added.oid] = &added;
     return added;
   }
@@ -141,7 +190,10 @@ class ObjectCollector {
     relation.table = table.oid;
     relation.is_unique = index.is_unique();
     relation.comment = index.comments.index;
-    for (const ColumnId id : index.columns) {
+    relation.key_column_count = index.columns.size();
+    std::vector<ColumnId> ids = index.columns;
+    ids.insert(ids.end(), index.included_columns.begin(), index.included_columns.end());
+    for (const ColumnId id : ids) {
       const std::size_t column_index = table.definition->get_column_index(id);
       relation.key.push_back(static_cast<int>(column_index) + 1);
       relation.columns.push_back(
@@ -152,6 +204,8 @@ class ObjectCollector {
 
   std::shared_ptr<CatalogObjects> objects_ = std::make_shared<CatalogObjects>();
   absl::flat_hash_set<Oid> used_oids_;
+  Oid next_default_oid_ = kFirstAssignedOid;
+  std::vector<PartitionIndex> partition_indexes_;
 };
 
 }  // namespace
@@ -181,15 +235,25 @@ const std::map<Oid, CatalogConstraint>& CatalogObjects::get_constraints() const 
       return !relations_by_oid.contains(oid) && !constraints_.contains(oid);
     };
     for (const auto& [name, table] : relations) {
-      if (!table.definition || !table.definition->is_table()) continue;
-      for (TableConstraint& constraint : list_constraints(name.name, *table.definition)) {
+      const CatalogRelation& stored = table.parent != 0 ? *find_relation(table.parent) : table;
+      if (!stored.definition || !stored.definition->is_table()) continue;
+      for (TableConstraint& constraint : list_constraints(stored.name.name, *stored.definition)) {
+        if (table.parent != 0 && constraint.type != ConstraintType::kCheck &&
+            constraint.type != ConstraintType::kNotNull)
+          continue;
         const Oid oid =
             constraint.is_key()
                 ? relations.at({name.schema, constraint.name}).oid
                 : choose_oid(fmt::format("constraint {} {}", table.oid, constraint.name),
                              is_unused);
-        constraints_[oid] = {std::move(constraint), &table};
+        constraints_[oid] = {std::move(constraint), &table, stored.definition.get()};
       }
+    }
+    for (const auto& [name, index] : relations) {
+      if (!constraints_.contains(index.parent)) continue;
+      CatalogConstraint& key = constraints_[index.oid] = constraints_.at(index.parent);
+      key.name = name.name;
+      key.table = find_relation(index.table);
     }
   });
   return constraints_;
@@ -207,6 +271,11 @@ std::string CatalogObjects::format_name(const CatalogRelation& relation) const {
 std::string_view CatalogObjects::find_schema_name(Oid oid) const { return find_name(schemas, oid); }
 
 std::string_view CatalogObjects::find_user_name(Oid oid) const { return find_name(users, oid); }
+
+Oid CatalogObjects::get_user_oid(UserId id) const {
+  const auto name = user_names.find(id);
+  return name == user_names.end() ? kFirstSuperuserOid : users.at(name->second);
+}
 
 RowBatch ViewRowCache::get_rows(const SystemView& view,
                                 const std::function<RowBatch()>& compute_rows) {
@@ -226,6 +295,7 @@ std::shared_ptr<CatalogObjects> collect_catalog_objects(const StatementContext& 
     collector.add_partition_tables(*summary);
     if (summary->definition->sequence) collector.link_sequence(*summary, summaries.tables);
   }
+  collector.add_partition_indexes();
   return collector.get_objects();
 }
 

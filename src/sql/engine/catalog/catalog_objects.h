@@ -22,10 +22,13 @@ namespace fenceline {
 
 inline constexpr Oid kCatalogSchemaOid = 11;
 inline constexpr Oid kFirstSuperuserOid = 10;
+/// PostgreSQL's FirstNormalObjectId.
+inline constexpr Oid kFirstAssignedOid = 16384;
 
 /// PostgreSQL's `relkind`. pg_class shows 'p' for a kTable with partition tables.
 enum class RelationKind : char { kTable = 'r', kIndex = 'i', kView = 'v', kSequence = 'S' };
 
+struct FunctionCall;
 struct SystemView;
 
 struct PartitionSummary {
@@ -82,14 +85,22 @@ struct CatalogRelation {
   bool is_unique = false;
   /// False while a partition lacks the index.
   bool is_valid = true;
-  /// Partition tables only, which have no `definition`.
+  /// Only for a partition table, which has no `definition`, and for its indexes.
   Oid parent = 0;
   PartitionSummary partition;
   std::string comment;
+  /// For a table and its indexes: whether partition tables hold all its rows.
+  bool has_partitions = false;
+  /// For an index. The other `columns` are those of INCLUDE.
+  std::size_t key_column_count = 0;
+  /// The defaults of `columns` have consecutive OIDs.
+  Oid first_default_oid = 0;
 };
 
 struct CatalogConstraint : TableConstraint {
   const CatalogRelation* table = nullptr;
+  /// That of `table`, or of its parent.
+  const TableDefinition* definition = nullptr;
 };
 
 /// The part of the catalogs that changes with the rows of tables.
@@ -121,6 +132,8 @@ struct CatalogObjects {
   /// Each returns an empty name if there is no such object.
   std::string_view find_schema_name(Oid oid) const;
   std::string_view find_user_name(Oid oid) const;
+  /// A dropped user has the OID of the first superuser.
+  Oid get_user_oid(UserId id) const;
 
   /// Collects them at the first call, since most statements read none. Thread-safe.
   const std::map<Oid, CatalogConstraint>& get_constraints() const;
@@ -143,5 +156,8 @@ struct CatalogObjects {
 
 std::shared_ptr<CatalogObjects> collect_catalog_objects(const StatementContext& context,
                                                         const TableSummaries& summaries);
+
+/// Argument `index` is an OID, for which the result may be null, or a name.
+const CatalogRelation* resolve_relation(const FunctionCall& call, std::size_t index = 0);
 
 }  // namespace fenceline

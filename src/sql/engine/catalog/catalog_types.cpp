@@ -173,9 +173,11 @@ std::vector<SystemView> declare_type_catalogs() {
           "typtypmod int4=-1, typndims int4, typcollation oid, typdefault text, typacl text[]",
           add_type_rows),
       // Drivers join it with pg_type, so it lists the I/O functions of the types.
-      declare_view({"pg_catalog", "pg_proc"}, 1255,
-                   "oid oid, proname name, pronamespace oid=11, proowner oid=10, prokind char=f",
-                   add_function_rows),
+      declare_view(
+          {"pg_catalog", "pg_proc"}, 1255,
+          "oid oid, proname name, pronamespace oid=11, proowner oid=10, prokind char=f, prolang "
+          "oid=12, pronargs int2=null, proargtypes oidvector, prorettype oid=null, proacl text[]",
+          add_function_rows),
       declare_view({"pg_catalog", "pg_collation"}, 3456,
                    "oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider "
                    "char, collisdeterministic bool=t, collencoding int4=-1",

@@ -21,13 +21,12 @@ constexpr Oid kConstraintCatalogOid = 2606;
 constexpr Oid kNamespaceCatalogOid = 2615;
 
 const CheckDefinition* find_check(const CatalogConstraint& constraint) {
-  return constraint.type == kCheck ? &constraint.table->definition->checks[constraint.index]
-                                   : nullptr;
+  return constraint.type == kCheck ? &constraint.definition->checks[constraint.index] : nullptr;
 }
 
 void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
   for (const auto& [oid, constraint] : state.objects->get_constraints()) {
-    const TableDefinition& table = *constraint.table->definition;
+    const TableDefinition& table = *constraint.definition;
     const CheckDefinition* check = find_check(constraint);
     const auto get_number = [&](ColumnId id) { return table.get_column_index(id) + 1; };
     rows.add_row(
@@ -38,6 +37,9 @@ void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
          {"convalidated", check == nullptr || check->is_validated},
          {"conrelid", constraint.table->oid},
          {"conindid", constraint.is_key() ? oid : 0},
+         {"conparentid", constraint.is_key() ? state.objects->find_relation(oid)->parent : 0},
+         {"conislocal", constraint.table->parent == 0},
+         {"coninhcount", constraint.table->parent != 0},
          {"connoinherit", constraint.is_key()},
          {"conkey", constraint.columns.empty()
                         ? Value()
@@ -61,8 +63,9 @@ void add_description_rows(const ExecutionState& state, ViewRows& rows) {
       add_comment(relation.oid, kClassCatalogOid, index + 1, &column.comment);
   }
   for (const auto& [oid, constraint] : state.objects->get_constraints())
-    add_comment(oid, kConstraintCatalogOid, 0,
-                find_comment(*constraint.table->definition, constraint));
+    add_comment(
+        oid, kConstraintCatalogOid, 0,
+        constraint.table->parent == 0 ? find_comment(*constraint.definition, constraint) : nullptr);
   for (const auto& [name, schema] : state.context.authorization->system->schemas)
     add_comment(state.objects->schemas.at(name), kNamespaceCatalogOid, 0, &schema.comment);
 }
@@ -76,7 +79,7 @@ const CatalogConstraint* find_constraint(Call call) {
 Value get_constraint_definition(Call call) {
   const CatalogConstraint* constraint = find_constraint(call);
   if (constraint == nullptr) return Null();
-  const TableDefinition& table = *constraint->table->definition;
+  const TableDefinition& table = *constraint->definition;
   if (const CheckDefinition* check = find_check(*constraint)) {
     const bool is_pretty = call.arguments.size() > 1 && call.get_integer(1) != 0;
     return fmt::format(fmt::runtime(is_pretty ? "CHECK ({}){}" : "CHECK (({})){}"),
@@ -100,7 +103,7 @@ Value get_object_comment(Call call) {
   if (relation != nullptr && may_be_in("pg_class")) return make_comment(&relation->comment);
   if (const CatalogConstraint* constraint =
           may_be_in("pg_constraint") ? find_constraint(call) : nullptr)
-    return make_comment(find_comment(*constraint->table->definition, *constraint));
+    return make_comment(find_comment(*constraint->definition, *constraint));
   const auto& schemas = call.context.authorization->system->schemas;
   const auto schema = schemas.find(call.objects->find_schema_name(call.get_oid(0)));
   return make_comment(schema != schemas.end() && may_be_in("pg_namespace") ? &schema->second.comment

@@ -12,7 +12,7 @@ SystemView declare_query(QualifiedName name, std::string query) {
 std::string select_from_accessible(std::string_view columns, std::string_view joins = "") {
   return fmt::format(R"(
       SELECT {} FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace {}
-      WHERE c.relkind NOT IN ('i', 'S') AND has_table_privilege(
+      WHERE c.relkind NOT IN ('i', 'I', 'S') AND has_table_privilege(
         CASE WHEN n.nspname IS NOT NULL THEN c.oid END, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE'))",
                      columns, joins);
 }

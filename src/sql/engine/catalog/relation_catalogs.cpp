@@ -2,11 +2,10 @@
 
 #include <ranges>
 
-#include "schema/array_text.h"
+#include "sql/engine/catalog/access_catalogs.h"
 #include "sql/engine/catalog/catalog_types.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
-#include "sql/query/lexer.h"
 #include "sql/query/privileges.h"
 
 namespace fenceline {
@@ -19,56 +18,40 @@ auto list_relations(const ExecutionState& state) {
   return std::views::values(state.objects->relations);
 }
 
-/// Returns the privileges as an array of PostgreSQL's aclitem, or NULL if only the owner has any.
-Value format_access_list(const CatalogObjects& objects, const CatalogRelation& relation) {
-  if (!relation.definition || relation.definition->grants.empty()) return Null();
-  constexpr std::array<std::pair<std::uint8_t, char>, 6> kCodes = {{{kInsertPrivilege, 'a'},
-                                                                    {kSelectPrivilege, 'r'},
-                                                                    {kUpdatePrivilege, 'w'},
-                                                                    {kDeletePrivilege, 'd'},
-                                                                    {kTruncatePrivilege, 'D'},
-                                                                    {kUsagePrivilege, 'U'}}};
-  const std::string owner = quote_identifier(objects.find_user_name(relation.owner));
-  std::vector<ArrayElement> items;
-  const auto add_item = [&](std::string_view grantee, std::uint8_t privileges) {
-    std::string codes;
-    for (const auto& [privilege, code] : kCodes) {
-      if ((privileges & privilege) != 0) codes += code;
-    }
-    items.emplace_back(fmt::format("{}={}/{}", grantee, codes, owner));
-  };
-  add_item(owner, get_all_privileges(*relation.definition));
-  for (const Grant& grant : relation.definition->grants) {
-    const auto user = objects.user_names.find(grant.grantee);
-    if (grant.grantee == kPublicUserId) add_item("", grant.privileges);
-    if (user != objects.user_names.end())
-      add_item(quote_identifier(user->second), grant.privileges);
-  }
-  return join_array_text(items);
+std::string get_kind_code(const CatalogRelation& relation) {
+  if (relation.has_partitions) return relation.kind == RelationKind::kIndex ? "I" : "p";
+  return {std::to_underlying(relation.kind)};
 }
 
 void add_class_rows(const ExecutionState& state, ViewRows& rows) {
   for (const CatalogRelation& relation : list_relations(state)) {
     const bool is_table = relation.kind == RelationKind::kTable;
     const TableDefinition* table = relation.definition.get();
-    const bool is_parent =
-        table && (table->has_partition_tables || !table->listed_partition_tables.empty());
+    const TableDefinition* stored =
+        relation.parent != 0 ? state.objects->find_relation(relation.parent)->definition.get()
+                             : table;
     const Oid method = relation.kind == RelationKind::kIndex ? kIndexMethodOid : 0;
     rows.add_row(
         {{"oid", relation.oid},
          {"relname", relation.name.name},
          {"relnamespace", state.objects->schemas.at(relation.name.schema)},
          {"relowner", relation.owner},
-         {"relam", is_table ? kTableMethodOid : method},
-         {"relhasindex", table && (!table->primary_key.empty() || !table->indexes.empty())},
-         {"relkind", std::string(1, is_parent ? 'p' : std::to_underlying(relation.kind))},
-         {"relhassubclass", is_parent},
+         {"relam", is_table && !relation.has_partitions ? kTableMethodOid : method},
+         {"relhasindex", stored && (!stored->primary_key.empty() || !stored->indexes.empty())},
+         {"relkind", get_kind_code(relation)},
+         {"relhassubclass", relation.has_partitions},
          {"relispartition", relation.parent != 0},
-         {"relpartbound", relation.parent != 0 ? relation.partition.bound : Value()},
+         {"relpartbound", is_table && relation.parent != 0 ? relation.partition.bound : Value()},
          {"relnatts", relation.columns.size()},
-         {"relchecks", relation.definition ? relation.definition->checks.size() : 0},
+         {"relchecks", stored ? stored->checks.size() : 0},
          {"relreplident", is_table ? "d" : "n"},
-         {"relacl", format_access_list(*state.objects, relation)}});
+         {"reloptions", table && table->view && table->view->is_security_invoker
+                            ? "{security_invoker=true}"
+                            : Value()},
+         {"relacl", table && !table->grants.empty()
+                        ? format_access_list(*state.objects, relation.owner,
+                                             get_all_privileges(*table), table->grants)
+                        : Value()}});
   }
 }
 
@@ -113,8 +96,10 @@ void add_default_rows(const ExecutionState& state, ViewRows& rows) {
   for (const CatalogRelation& relation : list_relations(state)) {
     for (const auto& [index, column] : std::views::enumerate(relation.columns)) {
       if (!has_visible_default(column)) continue;
-      rows.add_row(
-          {{"adrelid", relation.oid}, {"adnum", index + 1}, {"adbin", column.default_expression}});
+      rows.add_row({{"oid", relation.first_default_oid + index},
+                    {"adrelid", relation.oid},
+                    {"adnum", index + 1},
+                    {"adbin", column.default_expression}});
     }
   }
 }
@@ -123,13 +108,14 @@ void add_index_rows(const ExecutionState& state, ViewRows& rows) {
   for (const CatalogRelation& index : list_relations(state)) {
     if (index.kind != RelationKind::kIndex) continue;
     const auto format_vector = [&](auto get_element) {
-      const auto types = index.columns | std::views::transform(&ColumnDefinition::type);
+      const auto types = index.columns | std::views::take(index.key_column_count) |
+                         std::views::transform(&ColumnDefinition::type);
       return fmt::to_string(fmt::join(types | std::views::transform(get_element), " "));
     };
     rows.add_row({{"indexrelid", index.oid},
                   {"indrelid", index.table},
                   {"indnatts", index.key.size()},
-                  {"indnkeyatts", index.key.size()},
+                  {"indnkeyatts", index.key_column_count},
                   {"indisunique", index.is_unique},
                   {"indisprimary", index.is_primary_key},
                   {"indisvalid", index.is_valid},
@@ -147,8 +133,21 @@ void add_inheritance_rows(const ExecutionState& state, ViewRows& rows) {
   }
 }
 
+void add_partitioned_table_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const CatalogRelation& relation : list_relations(state)) {
+    if (!relation.has_partitions || !relation.definition) continue;
+    const TableDefinition& table = *relation.definition;
+    rows.add_row({{"partrelid", relation.oid},
+                  {"partstrat", table.partition_method == PartitionMethod::kRange ? "r" : "l"},
+                  {"partattrs", fmt::to_string(table.get_column_index(table.partition_column) + 1)},
+                  {"partclass", fmt::to_string(get_operator_class_oid(
+                                    table.get_column(table.partition_column).type))}});
+  }
+}
+
+/// A dump names the method of its tables, so that must be one of PostgreSQL.
 void add_access_method_rows(const ExecutionState&, ViewRows& rows) {
-  rows.add_row({{"oid", kTableMethodOid}, {"amname", "parquet"}, {"amtype", "t"}});
+  rows.add_row({{"oid", kTableMethodOid}, {"amname", "heap"}, {"amtype", "t"}});
   rows.add_row({{"oid", kIndexMethodOid}, {"amname", "btree"}, {"amtype", "i"}});
 }
 
@@ -164,17 +163,19 @@ std::vector<SystemView> declare_relation_catalogs() {
           "bool, relisshared bool, relpersistence char=p, relkind char, relnatts int2, relchecks "
           "int2, relhasrules bool, relhastriggers bool, relhassubclass bool, relrowsecurity bool, "
           "relforcerowsecurity bool, relispopulated bool=t, relreplident char, relispartition "
-          "bool, relacl text[], reloptions text[], relpartbound text",
+          "bool, relacl text[], reloptions text[], relpartbound text, relallvisible int4, "
+          "relallfrozen int4, relfrozenxid int8, relminmxid int8",
           add_class_rows),
       declare_view({"pg_catalog", "pg_attribute"}, 1249,
                    "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod "
                    "int4, attndims int2, attstorage char, attcompression char=, attnotnull bool, "
                    "atthasdef bool, attidentity char=, attgenerated char=, attisdropped bool, "
                    "attislocal bool=t, attinhcount int2, attcollation oid, attstattarget "
-                   "int2=null, attacl text[], attoptions text[], attfdwoptions text[]",
+                   "int2=null, attacl text[], attoptions text[], attfdwoptions text[], attalign "
+                   "char=i, atthasmissing bool, attmissingval text",
                    add_attribute_rows),
-      declare_view({"pg_catalog", "pg_attrdef"}, 2604, "adrelid oid, adnum int2, adbin text",
-                   add_default_rows),
+      declare_view({"pg_catalog", "pg_attrdef"}, 2604,
+                   "oid oid, adrelid oid, adnum int2, adbin text", add_default_rows),
       declare_view(
           {"pg_catalog", "pg_index"}, 2610,
           "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "
@@ -186,8 +187,12 @@ std::vector<SystemView> declare_relation_catalogs() {
       declare_view({"pg_catalog", "pg_inherits"}, 2611,
                    "inhrelid oid, inhparent oid, inhseqno int4=1, inhdetachpending bool",
                    add_inheritance_rows),
-      declare_view({"pg_catalog", "pg_am"}, 2601, "oid oid, amname name, amtype char",
-                   add_access_method_rows),
+      declare_view({"pg_catalog", "pg_partitioned_table"}, 3350,
+                   "partrelid oid, partstrat char, partnatts int2=1, partattrs int2vector, "
+                   "partclass oidvector, partexprs text",
+                   add_partitioned_table_rows),
+      declare_view({"pg_catalog", "pg_am"}, 2601,
+                   "oid oid, amname name, amhandler oid, amtype char", add_access_method_rows),
   };
   for (SystemView& view : views) {
     view.lifetime = RowLifetime::kDefinitions;

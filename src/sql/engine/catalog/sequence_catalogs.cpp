@@ -53,13 +53,15 @@ void add_position_rows(const ExecutionState& state, ViewRows& rows) {
   }
 }
 
-void add_dependency_rows(const ExecutionState& state, ViewRows& rows) {
+void add_data_rows(const ExecutionState& state, ViewRows& rows) {
   for (const CatalogRelation& relation : list_sequences(state)) {
-    if (relation.table == 0) continue;
-    rows.add_row({{"objid", relation.oid},
-                  {"refobjid", relation.table},
-                  {"refobjsubid", relation.key[0]},
-                  {"deptype", relation.definition->sequence->is_identity ? "i" : "a"}});
+    const TableDefinition& definition = *relation.definition;
+    if ((get_privileges(*state.context.authorization, definition) & kSelectPrivilege) == 0)
+      continue;
+    const SequencePosition position = state.sequence_positions.at(definition.sequence->counter_id);
+    rows.add_row({{"seqrelid", relation.oid},
+                  {"last_value", position.value},
+                  {"is_called", position.is_called}});
   }
 }
 
@@ -114,11 +116,9 @@ std::vector<SystemView> declare_sequence_catalogs() {
                    "start_value int8, min_value int8, max_value int8, increment_by int8, cycle "
                    "bool, cache_size int8, last_value int8",
                    add_position_rows),
-      // It lists only the columns that own sequences.
-      declare_view({"pg_catalog", "pg_depend"}, 2608,
-                   "classid oid=1259, objid oid, objsubid int4, refclassid oid=1259, refobjid oid, "
-                   "refobjsubid int4, deptype char",
-                   add_dependency_rows),
+      // The rows of pg_get_sequence_data().
+      declare_view({"pg_catalog", "pg_sequence_data"}, 0,
+                   "seqrelid oid, last_value int8, is_called bool", add_data_rows),
   };
 }
 
