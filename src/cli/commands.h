@@ -14,6 +14,7 @@ void set_action(CLI::App& command, std::function<Status()> run);
 void add_serve_command(CLI::App& program);
 void add_cluster_commands(CLI::App& program);
 void add_transfer_commands(CLI::App& program);
+void add_backup_command(CLI::App& program);
 void add_verify_command(CLI::App& program);
 void add_reincarnate_command(CLI::App& program);
 

@@ -28,6 +28,7 @@ int main(int argc, char** argv) {
   fenceline::add_serve_command(program);
   fenceline::add_cluster_commands(program);
   fenceline::add_transfer_commands(program);
+  fenceline::add_backup_command(program);
   fenceline::add_verify_command(program);
   fenceline::add_reincarnate_command(program);
   try {

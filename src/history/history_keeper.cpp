@@ -93,6 +93,7 @@ Task<Result<std::vector<QualifiedName>>> HistoryKeeper::run_purge(
   const std::vector<Garbage> garbage = std::exchange(plan.step.garbage, {});
   for (std::span remaining(garbage);; plan.step = HistoryStep(*catalog_.get_history())) {
     const std::span part = remaining.first(std::min(remaining.size(), kMaxStepGarbageCount));
+    plan.step.update.set_has_purged_garbage(true);
     plan.step.garbage.assign(part.begin(), part.end());
     CO_RETURN_IF_ERROR(co_await commit_step(plan.step, nullptr));
     remaining = remaining.subspan(part.size());

@@ -52,13 +52,14 @@ SharedBytes encode_identity(const DatabaseIdentity& identity) {
   proto::DatabaseIdentity message;
   message.set_incarnation(identity.incarnation.value);
   message.set_peer_secret(identity.peer_secret);
+  message.set_is_backup(identity.is_backup);
   return encode_log_object(message);
 }
 
 Result<DatabaseIdentity> decode_identity(const SharedBytes& bytes) {
   ASSIGN_OR_RETURN(const auto message, decode_log_object<proto::DatabaseIdentity>(bytes));
   return DatabaseIdentity{IncarnationId{message.incarnation()}, message.peer_secret(),
-                          get_format_version(bytes.get_view()) < kFormatVersion};
+                          get_format_version(bytes.get_view()) < kFormatVersion, message.is_backup()};
 }
 
 Task<Result<DatabaseIdentity>> load_identity(ObjectReader& reader, ObjectWriter* writer) {

@@ -13,6 +13,8 @@ struct DatabaseIdentity {
   std::string peer_secret;
   /// Whether the stored object predates `kFormatVersion`. See format_upgrade.h.
   bool has_earlier_format = false;
+  /// Only replicas serve a backup, until `fenceline reincarnate` promotes it.
+  bool is_backup = false;
 };
 
 DatabaseIdentity generate_identity();

@@ -66,6 +66,8 @@ struct HistoryState {
   std::size_t recent_byte_count = 0;
   /// The unreleased commits with a restore, in log order.
   std::vector<std::shared_ptr<const proto::HistoryRestore>> restores;
+  /// The purges whose garbage is not yet deleted. `LogState` derives it from its queue.
+  std::size_t uncollected_purge_count = 0;
 };
 
 bool has_restore(const proto::CommitDescription& description);

@@ -44,6 +44,11 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
           // incarnation.
           const bool is_replaced = lease.incarnation() != log_.get_state().incarnation.value &&
                                    lease.epoch() < epoch_.value;
+          if (lease.is_backup() && log_.get_state().lsn == Lsn()) {
+            effects_.stop_protocol(
+                "the first copy of this backup is incomplete; run `fenceline backup` again");
+          }
+          is_backup_ = lease.is_backup();
           if (!is_replaced) log_.check_lease(lease);
           // Without `checkpoint`, a truncated log of release 1 looks like a new one.
           if (listing_delay && lease.incarnation() == 0 && log_.get_state().lsn == Lsn()) {
@@ -91,7 +96,7 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
         }
         if (snapshot->incarnation() != log_.get_state().incarnation.value) return {};
       }
-      log_.require_slots(count_preceding_slots(key), fmt::format("{} exists", key));
+      later_keys_.push_back(key);
       return {};
     });
   }
@@ -110,6 +115,10 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
 
   void finish_audit() {
     if (effects_.is_stopped()) return;
+    // A backup writes them before the slot or the pointer that leads to them.
+    if (is_backup_ || !status_) later_keys_.clear();
+    for (const std::string& key : later_keys_)
+      log_.require_slots(count_preceding_slots(key), fmt::format("{} exists", key));
     // A gap has priority over an absent lease, whose replacement alone loses no commit.
     const auto conclude = [this, owner = shared_from_this()](const Status& status) {
       if (!status || !lacks_lease_) return callback_(status);
@@ -130,6 +139,8 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
   Epoch epoch_;
   std::size_t pending_count_ = 0;
   bool lacks_lease_ = false;
+  bool is_backup_ = false;
+  std::vector<std::string> later_keys_;
   Status status_;
 };
 

@@ -71,6 +71,7 @@ Status apply_history_update(LogState& state, const proto::LogRecord& record) {
   state.history.apply_update(update);
   proto::GarbageBatch garbage;
   *garbage.mutable_objects() = record.garbage();
+  if (update.has_purged_garbage()) garbage.set_purge_number(update.index().purge_count());
   finish_transaction(state, record.transaction_sequence(), std::move(garbage));
   return {};
 }
@@ -152,6 +153,7 @@ Result<std::vector<Commit>> LogState::apply_slot(const proto::LogSlot& slot,
   epoch.committed_sequences.erase(
       epoch.committed_sequences.begin(),
       epoch.committed_sequences.lower_bound(epoch.lowest_open_sequence));
+  history.uncollected_purge_count = garbage.get_purge_count();
   last_checksum = compute_checksum(bytes.get_view());
   ++next_slot;
   return commits;
@@ -235,6 +237,7 @@ Result<LogState> decode_checkpoint(const Checkpoint& checkpoint) {
   }
   ASSIGN_OR_RETURN(state.garbage, GarbageQueue::decode_batches(snapshot));
   ASSIGN_OR_RETURN(state.history, HistoryState::decode_state(snapshot.history(), state.lsn));
+  state.history.uncollected_purge_count = state.garbage.get_purge_count();
   for (const proto::EpochState& epoch : snapshot.epochs()) {
     state.epochs[Epoch{epoch.epoch()}] = {
         epoch.takeover_slot(),

@@ -239,7 +239,9 @@ class Reincarnation {
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await read_log(pointer.message, accepted_loss));
     CO_ASSIGN_OR_RETURN(const auto losses, co_await find_losses(log));
     const Epoch backup_epoch{
-        std::max(last_lease.epoch(), pointer.message ? pointer.message->epoch() : 0)};
+        last_lease.is_backup()
+            ? log.state.get_epoch().value
+            : std::max(last_lease.epoch(), pointer.message ? pointer.message->epoch() : 0)};
     const auto uncertainty = describe_later_epoch(log, backup_epoch).or_else([&] {
       return describe_unrecorded_end(log);
     });

@@ -45,6 +45,11 @@ void GarbageCollector::wait_for_next_round() {
   });
 }
 
+/// A reader or a backup must not fill the queue, which would stop commits.
+bool GarbageCollector::may_extend_retention() const {
+  return log_.get_state().garbage.get_byte_count() < options_.max_garbage_queue_size / 2;
+}
+
 bool GarbageCollector::is_collectable(const proto::GarbageBatch& batch, Duration age) const {
   if (batch.failure_count() > 0) {
     const Duration backoff = kMinRetryDelay * (1 << std::min(batch.failure_count() - 1, 20U));
@@ -52,10 +57,7 @@ bool GarbageCollector::is_collectable(const proto::GarbageBatch& batch, Duration
   }
   // An upload that timed out has the retention period to land, and must then appear in listings.
   if (batch.abandoned_epoch() != 0) return age >= options_.retention + options_.listing_delay;
-  // A reader must not fill the queue, which would stop commits.
-  const bool is_pinned =
-      oldest_pinned_lsn_.value < batch.lsn() &&
-      log_.get_state().garbage.get_byte_count() < options_.max_garbage_queue_size / 2;
+  const bool is_pinned = oldest_pinned_lsn_.value < batch.lsn() && may_extend_retention();
   return age >= options_.retention + (is_pinned ? options_.max_retention_extension : Duration());
 }
 
@@ -74,7 +76,7 @@ void GarbageCollector::start_round() {
 
 void GarbageCollector::add_batch_steps() {
   const GarbageQueue& queue = log_.get_state().garbage;
-  // New batches share one deletion. A deferred batch has its own.
+  // New batches share one deletion. A deferred batch has its own, and so has that of a purge.
   std::vector<proto::Garbage> new_objects;
   std::size_t byte_count = 0;
   round_batch_count_ = 0;
@@ -82,21 +84,25 @@ void GarbageCollector::add_batch_steps() {
   while (round_batch_count_ < queue.size() && !is_round_full_) {
     const proto::GarbageBatch batch = queue.get_batch(round_batch_count_);
     if (!is_collectable(batch, waited_time_ - batch_times_[round_batch_count_])) break;
+    if (queue.get_first_ordinal() + round_batch_count_ >= held_ordinal_ && may_extend_retention())
+      break;
+    const BatchOrigin origin{batch.failure_count(), batch.purge_number()};
+    const bool has_own_deletion = origin.failure_count > 0 || origin.purge_number > 0;
     if (batch.abandoned_epoch() != 0) add_abandoned_step(batch);
-    std::vector<proto::Garbage> deferred_objects;
+    std::vector<proto::Garbage> own_objects;
     for (const proto::Garbage& garbage : batch.objects()) {
       if (!garbage.is_recursive()) {
-        (batch.failure_count() == 0 ? new_objects : deferred_objects).push_back(garbage);
+        (has_own_deletion ? own_objects : new_objects).push_back(garbage);
       } else if (const auto root = decode_reference(garbage.object())) {
-        add_garbage_step(make_tree_step(*root), {garbage}, batch.failure_count());
+        add_garbage_step(make_tree_step(*root), {garbage}, origin);
       }
     }
-    add_deletion_step(std::move(deferred_objects), batch.failure_count());
+    add_deletion_step(std::move(own_objects), origin);
     byte_count += batch.ByteSizeLong();
     ++round_batch_count_;
     is_round_full_ = round_batch_count_ == kMaxBatchesPerRound || byte_count >= kMaxBytesPerRound;
   }
-  add_deletion_step(std::move(new_objects), 0);
+  add_deletion_step(std::move(new_objects), {});
 }
 
 void GarbageCollector::add_step(Step step, std::function<void(bool)> on_outcome) {
@@ -124,28 +130,29 @@ void GarbageCollector::add_abandoned_step(const proto::GarbageBatch& batch) {
 
 /// Defers `objects` if `step`, which deletes them, fails.
 void GarbageCollector::add_garbage_step(Step step, std::vector<proto::Garbage> objects,
-                                        std::uint32_t failure_count) {
-  add_step(std::move(step), [this, failure_count,
+                                        BatchOrigin origin) {
+  add_step(std::move(step), [this, origin,
                              objects = std::move(objects)](bool has_succeeded) {
     if (has_succeeded) return;
     const std::size_t part_size = (objects.size() + kDeferredPartCount - 1) / kDeferredPartCount;
     for (const auto& part : objects | std::views::chunk(part_size)) {
       proto::GarbageBatch& deferred = deferred_batches_.emplace_back();
       deferred.mutable_objects()->Add(part.begin(), part.end());
-      deferred.set_failure_count(failure_count + 1);
+      deferred.set_failure_count(origin.failure_count + 1);
+      deferred.set_purge_number(origin.purge_number);
     }
   });
 }
 
 void GarbageCollector::add_deletion_step(std::vector<proto::Garbage> objects,
-                                         std::uint32_t failure_count) {
+                                         BatchOrigin origin) {
   DeleteEffect deletion;
   for (const proto::Garbage& garbage : objects) {
     if (const auto object = decode_reference(garbage.object()))
       deletion.keys.push_back(format_object_key(object->id));
   }
   if (deletion.keys.empty()) return;
-  add_garbage_step(make_effect_step(std::move(deletion)), std::move(objects), failure_count);
+  add_garbage_step(make_effect_step(std::move(deletion)), std::move(objects), origin);
 }
 
 /// Deletes the uploads of earlier epochs that were never committed, late ones included.

@@ -26,20 +26,28 @@ class GarbageCollector {
 
   /// The lowest position that any server still reads.
   void set_oldest_pinned_lsn(Lsn lsn) { oldest_pinned_lsn_ = lsn; }
+  /// The first batch that a running backup has not yet seen.
+  void set_held_ordinal(std::uint64_t ordinal) { held_ordinal_ = ordinal; }
 
  private:
   /// A step of a round. It calls its argument with whether it succeeded.
   using Step = std::function<void(std::function<void(bool)>)>;
 
+  /// What a deferred batch inherits.
+  struct BatchOrigin {
+    std::uint32_t failure_count = 0;
+    std::uint64_t purge_number = 0;
+  };
+
   void wait_for_next_round();
   void start_round();
+  bool may_extend_retention() const;
   bool is_collectable(const proto::GarbageBatch& batch, Duration age) const;
   void add_batch_steps();
   void add_step(Step step, std::function<void(bool)> on_outcome);
   void add_abandoned_step(const proto::GarbageBatch& batch);
-  void add_garbage_step(Step step, std::vector<proto::Garbage> objects,
-                        std::uint32_t failure_count);
-  void add_deletion_step(std::vector<proto::Garbage> objects, std::uint32_t failure_count);
+  void add_garbage_step(Step step, std::vector<proto::Garbage> objects, BatchOrigin origin);
+  void add_deletion_step(std::vector<proto::Garbage> objects, BatchOrigin origin);
   void add_epoch_steps();
   void request_deletion(Effect effect, Continuation continuation);
   Step make_effect_step(Effect effect);
@@ -54,6 +62,7 @@ class GarbageCollector {
   const Checkpointer& checkpointer_;
   CommitPipeline& pipeline_;
   Lsn oldest_pinned_lsn_;
+  std::uint64_t held_ordinal_ = UINT64_MAX;
   /// The sum of the waits between rounds. Ages are measured in it, so that a clock that jumps
   /// forward shortens the retention period by at most one wait.
   Duration waited_time_{};

@@ -211,6 +211,7 @@ Task<> ReplicationNode::run_ticks() {
     {
       const std::scoped_lock lock(mutex_);
       replicas_ = publisher_.get_replicas();
+      backup_time_ = publisher_.get_backup_time();
     }
     co_await sleep_for(kTickInterval);
   }
@@ -233,6 +234,7 @@ void ReplicationNode::send_heartbeats(ProtocolNode::Term& term) {
   }
   node_->get_staleness_tracker().set_standbys(std::move(standbys));
   term.collector.set_oldest_pinned_lsn(oldest_pinned_lsn);
+  term.collector.set_held_ordinal(publisher_.get_held_ordinal());
   const StoreUsage usage = services_.admission.measure_usage(Clock::now());
   if (get_role() != ServerRole::kPrimary) return;
   const StoreQuota quota = publisher_.send_heartbeats(
@@ -578,6 +580,11 @@ Task<Status> ReplicationNode::confirm_unknown_outcomes() {
 std::vector<ReplicaStatus> ReplicationNode::get_replicas() const {
   const std::scoped_lock lock(mutex_);
   return replicas_;
+}
+
+std::optional<Duration> ReplicationNode::get_backup_lag() const {
+  const std::scoped_lock lock(mutex_);
+  return backup_time_.transform([](TimePoint time) { return Clock::now() - time; });
 }
 
 std::string ReplicationNode::get_primary_address() const {

@@ -88,6 +88,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   Task<Status> confirm_unknown_outcomes() override;
   std::vector<ReplicaStatus> get_replicas() const override;
   std::vector<PendingChange> get_pending_changes() const override;
+  std::optional<Duration> get_backup_lag() const override;
   /// The peer address from which this server last requested the stream. Initially empty.
   std::string get_primary_address() const;
   /// Whether this process has had a message from another primary, or from a stopping candidate,
@@ -167,6 +168,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   /// The last transaction begun. Its epoch is 0 without a term.
   TransactionId last_transaction_;
   std::vector<ReplicaStatus> replicas_;
+  std::optional<TimePoint> backup_time_;
   std::string primary_address_;
   std::vector<PendingChange> pending_changes_;
 

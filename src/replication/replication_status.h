@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -63,6 +64,8 @@ class ReplicationStatus {
 
   /// The servers that follow the primary, as last reported.
   virtual std::vector<ReplicaStatus> get_replicas() const = 0;
+  /// Absent unless this server is the primary, and a backup has connected to it.
+  virtual std::optional<Duration> get_backup_lag() const { return std::nullopt; }
   virtual std::vector<PendingChange> get_pending_changes() const = 0;
 };
 

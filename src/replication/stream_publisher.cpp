@@ -21,6 +21,10 @@ constexpr Duration kStagingTimeout = 1s;
 constexpr Duration kMembershipDelay = 5s;
 constexpr std::size_t kMaxRecentSize = 8 << 20;
 
+bool is_replica(const proto::FollowerReport& report) {
+  return !report.is_candidate() && !report.has_backup();
+}
+
 }  // namespace
 
 void StreamPublisher::handle_report(const std::shared_ptr<Channel>& channel,
@@ -30,6 +34,7 @@ void StreamPublisher::handle_report(const std::shared_ptr<Channel>& channel,
   Follower& follower = entry->second;
   follower.report = std::move(report);
   follower.report_time = Clock::now();
+  if (follower.report.has_backup()) return update_backup_time();
   if (!is_new) return;
   if (const Result<NetworkAddress> address = parse_network_address(follower.report.peer_address());
       address && !follower.report.is_candidate()) {
@@ -41,6 +46,28 @@ void StreamPublisher::handle_report(const std::shared_ptr<Channel>& channel,
       channel->send_shared_message(publication.message);
     }
   }
+}
+
+void StreamPublisher::update_backup_time() {
+  TimePoint time = Clock::now();
+  for (const Follower& follower : followers_ | std::views::values) {
+    if (!follower.report.has_backup()) continue;
+    const proto::BackupReport& backup = follower.report.backup();
+    const Duration lag = std::chrono::milliseconds(static_cast<std::uint32_t>(
+        std::min<std::uint64_t>(backup.lag_ms(), UINT32_MAX)));
+    time = std::min(time,
+                    backup.has_lag_ms() ? follower.report_time - lag : backup_time_.value_or(time));
+  }
+  backup_time_ = time;
+}
+
+std::uint64_t StreamPublisher::get_held_ordinal() const {
+  std::uint64_t ordinal = UINT64_MAX;
+  for (const Follower& follower : followers_ | std::views::values) {
+    const proto::BackupReport& backup = follower.report.backup();
+    if (backup.has_held_garbage_ordinal()) ordinal = std::min(ordinal, backup.held_garbage_ordinal());
+  }
+  return ordinal;
 }
 
 void StreamPublisher::close_all() {
@@ -99,7 +126,7 @@ void StreamPublisher::send_announcements() {
   if (queued_announcements_.announcements().empty()) return;
   const SharedBytes bytes(std::exchange(queued_announcements_, {}).SerializeAsString());
   for (const auto& [channel, follower] : followers_) {
-    if (!follower.report.is_candidate()) channel->send_shared_message(bytes);
+    if (is_replica(follower.report)) channel->send_shared_message(bytes);
   }
 }
 
@@ -117,6 +144,7 @@ std::uint64_t StreamPublisher::compute_min_score(const Publication& publication)
 
 bool StreamPublisher::is_recipient(const Follower& follower, const Publication& publication,
                                    std::uint64_t min_score) {
+  if (follower.report.has_backup()) return false;
   return !publication.placement_hash || !follower.member_id ||
          compute_rendezvous_score(*follower.member_id, *publication.placement_hash) >= min_score;
 }
@@ -148,7 +176,7 @@ void StreamPublisher::update_membership() {
   });
   decltype(members_) members;
   for (const Follower& follower : followers_ | std::views::values) {
-    if (!follower.report.is_candidate())
+    if (is_replica(follower.report))
       members.emplace_back(follower.report.peer_address(), follower.report.zone());
   }
   std::ranges::sort(members);
@@ -200,6 +228,7 @@ std::vector<ReplicaStatus> StreamPublisher::get_replicas() const {
   std::vector<ReplicaStatus> replicas;
   for (const Follower& follower : followers_ | std::views::values) {
     const proto::FollowerReport& report = follower.report;
+    if (report.has_backup()) continue;
     const auto report_age_ms = static_cast<double>((now - follower.report_time) / 1ms);
     const double lag_seconds = (static_cast<double>(report.staleness_ms()) + report_age_ms) / 1000;
     replicas.push_back({report.name(), report.peer_address(),

@@ -48,6 +48,11 @@ class StreamPublisher {
                              const StoreUsage& own_usage, bool excludes_refill_pause = false);
 
   std::vector<ReplicaStatus> get_replicas() const;
+  /// Returns the lowest `held_garbage_ordinal` of the connected backups, or the largest number.
+  std::uint64_t get_held_ordinal() const;
+  /// Returns the time as of which each connected backup has all acknowledged commits. The value
+  /// stays when the last one disconnects, and is absent until the first one connects.
+  std::optional<TimePoint> get_backup_time() const { return backup_time_; }
 
  private:
   struct Follower {
@@ -72,6 +77,7 @@ class StreamPublisher {
   void publish_message(SlotIndex index, const proto::StreamMessage& message,
                        std::optional<std::uint64_t> placement_hash = {});
   void update_membership();
+  void update_backup_time();
 
   std::map<std::shared_ptr<Channel>, Follower> followers_;
   /// Lets a follower that reconnects continue without the store.
@@ -85,6 +91,7 @@ class StreamPublisher {
   std::vector<std::pair<std::string, std::string>> members_;
   /// After a takeover, replicas keep their last membership until all have had time to reconnect.
   std::optional<TimePoint> membership_start_;
+  std::optional<TimePoint> backup_time_;
 };
 
 }  // namespace fenceline

@@ -115,6 +115,12 @@ class Server {
     ASSIGN_OR_RETURN(const DatabaseIdentity identity, retry_step("read the database identity", [&] {
                        return load_identity(*store_, writer_);
                      }));
+    if (identity.is_backup && writer_ != nullptr) {
+      return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                        "{} is a backup: serve it with --role=replica, or stop `fenceline backup` "
+                        "and promote it with `fenceline reincarnate`",
+                        options_.store.store_url);
+    }
     RETURN_IF_ERROR(join_cluster(identity));
     create_services();
     RETURN_IF_ERROR(retry_step(

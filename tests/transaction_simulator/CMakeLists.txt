@@ -1,5 +1,5 @@
 fenceline_add_library(transaction_simulator PUBLIC fenceline_pool_simulator
-                      PRIVATE fenceline_sql_session fenceline_sql_engine fenceline_transaction)
+                      PRIVATE fenceline_sql_session fenceline_sql_engine fenceline_backup)
 # simulation.cpp replaces EventLoop::get_executor, so that no work leaves the simulation's thread.
 target_link_options(fenceline_transaction_simulator INTERFACE
                     "LINKER:--wrap=_ZNK9fenceline9EventLoop12get_executorEv")

@@ -20,11 +20,11 @@ const HistoryChecker::ObjectSet& HistoryChecker::get_tree(const ObjectReference&
   return tree;
 }
 
-HistoryChecker::ObjectSet HistoryChecker::list_readable_objects(Lsn first_lsn) {
+HistoryChecker::ObjectSet HistoryChecker::list_readable_objects(const HistoryState& history, Lsn first_lsn, Lsn last_lsn) {
   ObjectSet objects;
-  for (Lsn lsn = first_lsn; lsn <= get_last_lsn(); lsn = lsn.get_next()) {
+  for (Lsn lsn = first_lsn; lsn <= last_lsn; lsn = lsn.get_next()) {
     for (const auto& [id, entry] : get_tables(lsn)) {
-      if (!history_.is_purged(id, lsn) && !objects.contains(entry.version.id))
+      if (!history.is_purged(id, lsn) && !objects.contains(entry.version.id))
         objects.insert(get_tree(entry.version).begin(), get_tree(entry.version).end());
     }
   }

@@ -10,6 +10,8 @@ namespace fenceline::transaction_simulator {
 /// Keeps every version of every table, and compares the history and its garbage with them.
 class HistoryChecker {
  public:
+  using ObjectSet = std::set<ObjectId>;
+
   HistoryChecker(Environment& environment, Bucket& bucket, Duration retention)
       : environment_(environment), bucket_(bucket), retention_(retention) {}
 
@@ -30,10 +32,11 @@ class HistoryChecker {
   std::optional<std::string> find_uncollected_key(bool is_expired);
   /// Checks that the bucket has each object of each readable version.
   void check_presence();
+  ObjectSet list_readable_objects(const LogState& state) {
+    return list_readable_objects(state.history, state.history.horizon_lsn, state.lsn);
+  }
 
  private:
-  using ObjectSet = std::set<ObjectId>;
-
   struct Position {
     std::map<TableId, TableEntry> tables;
     TimePoint commit_time;
@@ -41,7 +44,10 @@ class HistoryChecker {
 
   /// The tree is read from the bucket at the first call, as far as it exists.
   const ObjectSet& get_tree(const ObjectReference& root);
-  ObjectSet list_readable_objects(Lsn first_lsn);
+  ObjectSet list_readable_objects(const HistoryState& history, Lsn first_lsn, Lsn last_lsn);
+  ObjectSet list_readable_objects(Lsn first_lsn) {
+    return list_readable_objects(history_, first_lsn, get_last_lsn());
+  }
   bool is_in_bucket(const ObjectId& object);
 
   Environment& environment_;

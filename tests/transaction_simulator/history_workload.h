@@ -13,6 +13,8 @@ class HistoryWorkload {
   HistoryWorkload(Environment& environment, Bucket& bucket, std::deque<Server>& servers,
                   Duration retention);
 
+  HistoryChecker& get_checker() { return checker_; }
+
   /// Each of these ends with the workload.
   Task<> run_writer();
   Task<> run_purges();

@@ -25,6 +25,9 @@ class Server final : public CommitLog, public ReplicationStatus, private Protoco
   FaultyStore& get_store() { return store_; }
   Lsn get_lsn() const { return catalog_.get_snapshot()->get_lsn(); }
   void step_down();
+  void set_held_ordinal(std::uint64_t ordinal) {
+    if (ProtocolNode::Term* term = node_->get_term()) term->collector.set_held_ordinal(ordinal);
+  }
   /// For a workload that the checkers of the constructor do not model.
   void replace_checkers(SlotChecker check_slot) { check_slot_ = std::move(check_slot); }
 

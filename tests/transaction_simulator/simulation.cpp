@@ -3,6 +3,7 @@
 #include <list>
 
 #include "pool_simulator/virtual_time.h"
+#include "transaction_simulator/backup_workload.h"
 #include "transaction_simulator/client.h"
 #include "transaction_simulator/history_workload.h"
 
@@ -75,6 +76,9 @@ class Simulation {
     environment_.defect = defect;
     start_task(inject_faults());
     start_task(workload.run_purges());
+    BackupWorkload backup(environment_, bucket_, servers_, workload.get_checker());
+    start_task(backup.run_backups());
+    start_task(backup.run_promotion());
     for (std::size_t count = 1 + scheduler_.draw_index(3); count > 0; --count)
       start_task(workload.run_writer());
     run_until(kWorkloadDuration, [&] { return environment_.result.violation.has_value(); });
@@ -82,6 +86,8 @@ class Simulation {
     wait_for_tasks("a transaction");
     start_task(workload.wait_for_collection());
     wait_for_tasks("the collection");
+    start_task(backup.check_convergence());
+    wait_for_tasks("the backup");
     stop_servers();
   }
 

@@ -23,6 +23,9 @@ enum class Defect : std::uint8_t {
   kDiscardsReferencedObject,
   kOmitsGarbage,
   kOmitsTransfers,
+  /// The backup's store confirms the writes of objects, but does not keep them.
+  kLosesBackupObject,
+  kSkipsBackupSweep,
   /// One client never ends its transaction, as in a deadlock that is not detected.
   kKeepsLocksForever,
 };

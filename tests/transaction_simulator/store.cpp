@@ -43,6 +43,7 @@ Task<Result<EntityTag>> FaultyStore::apply_write(std::string key, SharedBytes by
     bucket_.recorded_next_slot =
         std::max(bucket_.recorded_next_slot, decode_log_object<proto::Lease>(bytes)->next_slot());
   }
+  if (entity_tag && bucket_.after_change) bucket_.after_change(key);
   co_return entity_tag;
 }
 
@@ -70,7 +71,9 @@ Task<Result<std::vector<std::string>>> FaultyStore::delete_objects(std::vector<s
                                                                    RequestOptions options) {
   CO_RETURN_IF_ERROR(co_await transfer_message(Direction::kRequest, "", options.deadline));
   environment_.result.statistics["deleted_objects"] += keys.size();
-  co_return co_await bucket_.objects.delete_objects(std::move(keys), options);
+  const auto result = co_await bucket_.objects.delete_objects(std::move(keys), options);
+  if (bucket_.after_change) bucket_.after_change({});
+  co_return result;
 }
 
 Task<Result<std::vector<ListedObject>>> FaultyStore::list_objects(std::string prefix,

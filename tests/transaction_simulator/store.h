@@ -10,6 +10,8 @@ struct Bucket {
   MemoryObjectStore objects;
   /// The highest `next_slot` that `lease` has had.
   std::uint64_t recorded_next_slot = 0;
+  /// Optional. Its key is empty after a deletion.
+  std::function<void(std::string_view written_key)> after_change;
 };
 
 enum class Direction : std::uint8_t { kRequest, kReadResponse, kWriteResponse };

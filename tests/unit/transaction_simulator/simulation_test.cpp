@@ -78,5 +78,13 @@ TEST(history_simulation, detects_a_leaked_object) {
   expect_detection(Defect::kOmitsGarbage, "is never collected", run_history_simulation);
 }
 
+TEST(history_simulation, detects_an_incomplete_backup) {
+  expect_detection(Defect::kLosesBackupObject, "the backup at lsn=", run_history_simulation);
+}
+
+TEST(history_simulation, detects_garbage_that_a_backup_keeps) {
+  expect_detection(Defect::kSkipsBackupSweep, "it keeps objects/", run_history_simulation);
+}
+
 }  // namespace
 }  // namespace fenceline::transaction_simulator

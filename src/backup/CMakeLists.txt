@@ -1,0 +1,1 @@
+fenceline_add_library(backup PUBLIC fenceline_maintenance)

@@ -1,0 +1,124 @@
+#include "backup/backup.h"
+
+#include <spdlog/spdlog.h>
+
+#include "backup/backup_collection.h"
+#include "backup/retained_roots.h"
+
+namespace fenceline {
+namespace {
+
+constexpr Duration kMinSweepRetryDelay = std::chrono::seconds(1);
+constexpr Duration kMaxSweepRetryDelay = std::chrono::hours(1);
+
+}  // namespace
+
+Task<Status> Backup::run_pass() {
+  const TimePoint start_time = Clock::now();
+  const Status status = co_await copy_present_position();
+  if (log_ && log_->get_state() != nullptr) status_.lsn = log_->get_state()->lsn;
+  if (status) {
+    status_.confirmation_time = start_time;
+  } else {
+    log_.reset();
+  }
+  co_return status;
+}
+
+Task<Result<proto::Lease>> Backup::read_source_lease() const {
+  CO_ASSIGN_OR_RETURN(const ObjectContent content,
+                      co_await read_if_present(source_, std::string(kLeaseKey)));
+  if (content.entity_tag.empty())
+    co_return make_error(ErrorCode::kNotFound, "--store holds no database: it lacks `lease`");
+  CO_ASSIGN_OR_RETURN(const auto lease, decode_log_object<proto::Lease>(content.bytes));
+  if (lease.format_version() > kFormatVersion) {
+    co_return make_error(ErrorCode::kUnsupportedFormatVersion,
+                         "--store has format_version={}, but this release reads format_version={}",
+                         lease.format_version(), kFormatVersion);
+  }
+  if (lease.incarnation() != 0) co_return lease;
+  co_return make_error(ErrorCode::kUnsupportedFormatVersion,
+                       "release 1 did not record the end of this log; upgrade the database first");
+}
+
+Task<Status> Backup::copy_present_position() {
+  CO_ASSIGN_OR_RETURN(const proto::Lease lease, co_await read_source_lease());
+  if (!log_ || log_->get_incarnation().value != lease.incarnation()) {
+    CO_ASSIGN_OR_RETURN(log_, co_await BackupLog::open_log(target_, lease));
+    complete_listing_time_ = make_deadline(options_.listing_delay);
+  }
+  const LogState* base = log_->get_state();
+  if (base == nullptr || base->next_slot != lease.next_slot() || lease.is_backup()) {
+    const SlotIndex slot_limit = log_->get_pointer().next_slot() + options_.checkpoint_interval;
+    CO_ASSIGN_OR_RETURN(FetchedLog source_log, co_await fetch_log(source_, lease, base, slot_limit));
+    CO_RETURN_IF_ERROR(co_await copy_position(std::move(source_log)));
+  }
+  status_.held_garbage_ordinal = log_->get_state()->garbage.get_end_ordinal();
+  if (log_->get_pointer().needs_sweep() && !sweep_time_) sweep_time_ = complete_listing_time_;
+  co_return Status();
+}
+
+Task<Status> Backup::copy_position(FetchedLog source_log) {
+  const LogState& state = source_log.state;
+  const LogState* base = log_->get_state();
+  if (state.lsn == Lsn()) co_return make_error(ErrorCode::kNotFound, "--store has no commit yet");
+  if (base != nullptr && !source_log.continues_base)
+    CO_RETURN_IF_ERROR(co_await log_->check_continuation(source_, state));
+  if (base != nullptr && base->next_slot == state.next_slot) co_return Status();
+  status_.source_lsn = state.lsn;
+  const std::uint64_t first_new_ordinal = (base != nullptr ? *base : state).garbage.get_end_ordinal();
+  status_.held_garbage_ordinal = first_new_ordinal;
+
+  ObjectCopier copier(source_, target_, base, options_.get_executor, status_.counts);
+  const RootVisitor copy_trees = std::bind_front(&ObjectCopier::copy_trees, &copier);
+  CO_ASSIGN_OR_RETURN(auto garbage_trees,
+                      co_await visit_retained_roots(source_, state, base, copy_trees));
+  if (source_log.continues_base) {
+    // A replica of the backup passes these positions. It answers 40001 for a collected version.
+    const Status status = co_await copier.copy_trees(source_log.committed_versions);
+    if (!status && status.error().code != ErrorCode::kNotFound) co_return status;
+  }
+  for (const Garbage& garbage : list_queued_garbage(state.garbage, first_new_ordinal, UINT64_MAX)) {
+    if (garbage.is_recursive) garbage_trees.push_back(garbage.object);
+  }
+  CO_ASSIGN_OR_RETURN(const bool has_garbage_trees,
+                      co_await copier.copy_garbage_metadata(std::move(garbage_trees)));
+
+  const std::uint64_t collected_count = state.garbage.get_first_ordinal();
+  bool has_missed_garbage = !log_->was_empty();
+  if (base != nullptr) {
+    const Status deletion =
+        co_await delete_garbage(target_, list_queued_garbage(base->garbage, 0, collected_count));
+    // A target that refuses deletions must still get the commits.
+    if (!deletion && !log_->get_pointer().needs_sweep())
+      spdlog::warn("cannot delete garbage from the backup: {}", deletion.error().message);
+    has_missed_garbage = !deletion || !has_garbage_trees || collected_count > first_new_ordinal;
+  }
+  if (has_missed_garbage) complete_listing_time_ = make_deadline(options_.listing_delay);
+  const bool was_sweep_needed = log_->get_pointer().needs_sweep();
+  if (source_log.continues_base && (was_sweep_needed || !has_missed_garbage))
+    co_return co_await log_->append_slots(std::move(source_log));
+  co_return co_await log_->write_checkpoint(source_, std::move(source_log.state),
+                                            was_sweep_needed || has_missed_garbage);
+}
+
+std::optional<TimePoint> Backup::get_sweep_time() const {
+  return log_ && log_->get_pointer().needs_sweep() ? sweep_time_ : std::nullopt;
+}
+
+Task<Status> Backup::run_sweep() {
+  const bool is_listing_complete = Clock::now() >= complete_listing_time_;
+  Status status = co_await sweep_backup(source_, target_, *log_.value().get_state());
+  if (status && is_listing_complete) status = co_await log_->record_sweep();
+  if (status) {
+    sweep_retry_delay_ = {};
+    sweep_time_.reset();
+    co_return status;
+  }
+  sweep_retry_delay_ = std::clamp(2 * sweep_retry_delay_, kMinSweepRetryDelay, kMaxSweepRetryDelay);
+  sweep_time_ = make_deadline(sweep_retry_delay_);
+  log_.reset();
+  co_return status;
+}
+
+}  // namespace fenceline

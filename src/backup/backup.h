@@ -1,0 +1,70 @@
+#pragma once
+
+#include "backup/backup_log.h"
+#include "backup/object_copier.h"
+
+namespace fenceline {
+
+struct BackupOptions {
+  /// Of the target.
+  Duration listing_delay = std::chrono::seconds(10);
+  /// Each checkpoint overwrites one key, and a reader replays the slots after it one by one.
+  SlotIndex checkpoint_interval = 1024;
+  /// See `ObjectCopier`.
+  std::function<Executor()> get_executor;
+};
+
+struct BackupStatus {
+  /// 0 until the first copy is complete.
+  Lsn lsn;
+  /// The position of the pass in progress, or of the last one.
+  Lsn source_lsn;
+  /// Of this process.
+  CopyCounts counts;
+  /// The backup has each commit that was acknowledged before this time.
+  std::optional<TimePoint> confirmation_time;
+  /// The garbage batches from this one on can have objects that the backup still has to read.
+  std::uint64_t held_garbage_ordinal = 0;
+};
+
+/// Copies a running database to another store, in passes. Use it on one thread.
+///
+/// Invariant: from its first checkpoint on, the target holds one position of the source's log, with
+/// every object that the tables and the history of that position reference.
+///
+/// Race: the source collects an object before it is copied. The pass then fails before it writes the
+/// log, and the next one copies a later position. The garbage of skipped positions is unknown, so
+/// `checkpoint` records with that position that the target needs a sweep. See models/backup.pml.
+class Backup {
+ public:
+  Backup(ObjectReader& source, ObjectStore& target, BackupOptions options)
+      : source_(source), target_(target), options_(std::move(options)) {}
+
+  /// Advances the target to the source's present position. Errors: kObjectNotInPrerequisiteState
+  /// and kUnsupportedFormatVersion are permanent. After any other, call it again.
+  Task<Status> run_pass();
+
+  /// Returns when `run_sweep` is due, if the last pass has succeeded and the target needs one.
+  std::optional<TimePoint> get_sweep_time() const;
+  Task<Status> run_sweep();
+
+  const BackupStatus& get_status() const { return status_; }
+
+ private:
+  Task<Result<proto::Lease>> read_source_lease() const;
+  Task<Status> copy_present_position();
+  Task<Status> copy_position(FetchedLog source_log);
+
+  ObjectReader& source_;
+  ObjectStore& target_;
+  const BackupOptions options_;
+  /// Absent after an error, which leaves the outcome of a write unknown.
+  std::optional<BackupLog> log_;
+  BackupStatus status_;
+  /// From this time on, listings show all garbage that the target has missed.
+  TimePoint complete_listing_time_;
+  std::optional<TimePoint> sweep_time_;
+  Duration sweep_retry_delay_{};
+};
+
+}  // namespace fenceline

@@ -1,0 +1,80 @@
+#include "backup/backup_collection.h"
+
+#include "backup/log_fetch.h"
+#include "backup/object_copier.h"
+#include "backup/retained_roots.h"
+#include "common/concurrency.h"
+#include "history/object_marks.h"
+#include "replication/effect_executor.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::size_t kMaxConcurrentTrees = 32;
+constexpr std::size_t kMaxConcurrentProbes = 64;
+
+Task<Status> perform_deletion(ObjectStore& target, Effect effect) {
+  CO_RETURN_IF_ERROR(co_await perform_effect(std::move(effect), target, &target, Duration()));
+  co_return Status();
+}
+
+Task<Status> append_if_absent(ObjectReader& source, std::string key,
+                              std::vector<std::string>& keys) {
+  const ByteRange first_byte{0, 1};
+  const auto probe = co_await source.read_range(key, first_byte, make_backup_request_options());
+  if (!probe && probe.error().code != ErrorCode::kNotFound) co_return std::unexpected(probe.error());
+  if (!probe) keys.push_back(std::move(key));
+  co_return Status();
+}
+
+}  // namespace
+
+std::vector<Garbage> list_queued_garbage(const GarbageQueue& queue, std::uint64_t first_ordinal,
+                                         std::uint64_t end_ordinal) {
+  std::vector<Garbage> garbage;
+  for (std::uint64_t ordinal = std::max(first_ordinal, queue.get_first_ordinal());
+       ordinal < std::min(end_ordinal, queue.get_end_ordinal()); ++ordinal) {
+    const proto::GarbageBatch batch = queue.get_batch(ordinal - queue.get_first_ordinal());
+    if (batch.failure_count() == 0)
+      std::ranges::copy(decode_garbage(batch.objects()), std::back_inserter(garbage));
+  }
+  return garbage;
+}
+
+Task<Status> delete_garbage(ObjectStore& target, std::vector<Garbage> garbage) {
+  // Trees go first: the deletion of an object by itself would hide its children.
+  const auto single_objects = std::ranges::partition(garbage, &Garbage::is_recursive);
+  const auto start_tree = [&](std::size_t index) {
+    return perform_deletion(target, DeleteTreeEffect{garbage[index].object});
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(garbage.size() - single_objects.size(),
+                                               kMaxConcurrentTrees, start_tree));
+  DeleteEffect deletion;
+  for (const Garbage& entry : single_objects)
+    deletion.keys.push_back(format_object_key(entry.object.id));
+  co_return co_await perform_deletion(target, std::move(deletion));
+}
+
+Task<Status> sweep_backup(ObjectReader& source, ObjectStore& target, const LogState& state) {
+  ObjectMarks marks(make_store_loader(target));
+  const RootVisitor mark_roots = [&](const std::vector<ObjectReference>& roots) {
+    std::vector<TableObject> objects;
+    for (const ObjectReference& root : roots) objects.push_back({TableId(), root});
+    return marks.mark_trees(std::move(objects));
+  };
+  CO_RETURN_IF_ERROR(co_await visit_retained_roots(target, state, nullptr, mark_roots));
+  CO_ASSIGN_OR_RETURN(auto listing, co_await target.list_objects(std::string(kObjectPrefix), "",
+                                                                 make_backup_request_options()));
+  std::erase_if(listing, [&](const ListedObject& listed) {
+    const std::optional<ObjectId> id = parse_object_key(listed.key);
+    return !id || !is_decided(state, *id) || marks.is_marked(*id);
+  });
+  DeleteEffect deletion;
+  const auto start_probe = [&](std::size_t index) {
+    return append_if_absent(source, listing[index].key, deletion.keys);
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(listing.size(), kMaxConcurrentProbes, start_probe));
+  co_return co_await perform_deletion(target, std::move(deletion));
+}
+
+}  // namespace fenceline

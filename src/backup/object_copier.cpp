@@ -1,0 +1,103 @@
+#include "backup/object_copier.h"
+
+#include "backup/log_fetch.h"
+#include "catalog/object_graph.h"
+#include "common/concurrency.h"
+#include "history/history_reader.h"
+#include "maintenance/stored_log.h"
+
+namespace fenceline {
+namespace {
+
+/// Both limits apply to each kind of object.
+constexpr std::size_t kMaxConcurrentCopies = 256;
+constexpr std::size_t kMaxBufferedSize = 512 << 20;
+constexpr std::size_t kGenerationSize = 3 << 20;
+
+struct LoadedObject {
+  SharedBytes bytes;
+  std::vector<ObjectReference> children;
+};
+
+Task<Result<LoadedObject>> load_object(ObjectReader& reader, ObjectReference object) {
+  CO_ASSIGN_OR_RETURN(const ObjectContent content,
+                      co_await reader.read_object(format_object_key(object.id),
+                                                  make_backup_request_options(object.size)));
+  CO_ASSIGN_OR_RETURN(auto children, list_child_objects(object, content.bytes.get_view()));
+  co_return LoadedObject{content.bytes, std::move(children)};
+}
+
+}  // namespace
+
+bool is_decided(const LogState& state, const ObjectId& object) {
+  return object.transaction.epoch <= state.get_epoch() && !may_be_open(state, object.transaction);
+}
+
+bool ObjectCopier::is_skipped(const ObjectReference& object) const {
+  return (base_ != nullptr && is_decided(*base_, object.id)) ||
+         (copies_garbage_ && !has_child_objects(object.id.kind)) ||
+         copied_objects_.contains(object.id) || older_copied_objects_.contains(object.id);
+}
+
+Task<Status> ObjectCopier::copy_trees(std::vector<ObjectReference> roots) {
+  std::erase_if(roots, std::bind_front(&ObjectCopier::is_skipped, this));
+  const auto start_copy = [&](std::size_t index) { return copy_tree_once(roots[index]); };
+  co_return co_await run_concurrently(roots.size(), kMaxConcurrentCopies, start_copy);
+}
+
+Task<Result<bool>> ObjectCopier::copy_garbage_metadata(std::vector<ObjectReference> roots) {
+  copies_garbage_ = true;
+  CO_RETURN_IF_ERROR(co_await copy_trees(std::move(roots)));
+  co_return !lacks_garbage_;
+}
+
+Task<Status> ObjectCopier::copy_tree_once(ObjectReference object) {
+  if (is_skipped(object)) co_return Status();
+  const auto [entry, is_first] = running_copies_.try_emplace(object.id);
+  const AsyncValue<Status> result = entry->second;
+  if (!is_first) co_return co_await result.wait();
+  const Status status = co_await copy_tree(object);
+  running_copies_.erase(object.id);
+  if (copied_objects_.size() == kGenerationSize)
+    older_copied_objects_ = std::exchange(copied_objects_, {});
+  if (status) copied_objects_.insert(object.id);
+  if (!status && !is_object_damage(status.error())) failure_ = status.error();
+  result.set(status);
+  co_return status;
+}
+
+Task<Status> ObjectCopier::copy_tree(ObjectReference object) {
+  AsyncSemaphore& semaphore =
+      semaphores_.try_emplace(object.id.kind, kMaxBufferedSize).first->second;
+  const std::size_t size = std::max(object.size, kMaxBufferedSize / kMaxConcurrentCopies);
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await semaphore.acquire_permit(size, interruption_));
+  if (failure_) co_return std::unexpected(*failure_);
+  const std::string key = format_object_key(object.id);
+  const ByteRange last_byte{object.size - 1, 1};
+  const auto probe = co_await target_.read_range(key, last_byte, make_backup_request_options());
+  counts_.found_count += probe ? 1 : 0;
+  if (probe) co_return Status();
+  if (probe.error().code != ErrorCode::kNotFound && probe.error().code != ErrorCode::kOutOfRange)
+    co_return std::unexpected(probe.error());
+
+  const auto start_load = [&] {
+    return asio::co_spawn(get_executor_(), load_object(source_, object), asio::use_awaitable);
+  };
+  Result<LoadedObject> loaded = co_await retry_after_corruption(start_load);
+  if (!loaded && copies_garbage_ && is_object_damage(loaded.error())) {
+    lacks_garbage_ = true;
+    co_return Status();
+  }
+  if (!loaded) co_return std::unexpected(loaded.error());
+  CO_RETURN_IF_ERROR(co_await copy_trees(std::move(loaded->children)));
+  const WriteCondition unconditional;
+  auto write = target_.write_object(key, loaded->bytes, unconditional,
+                                    make_backup_request_options(object.size));
+  CO_RETURN_IF_ERROR(
+      co_await asio::co_spawn(get_executor_(), std::move(write), asio::use_awaitable));
+  ++counts_.object_count;
+  counts_.byte_count += object.size;
+  co_return Status();
+}
+
+}  // namespace fenceline
