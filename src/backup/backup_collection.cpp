@@ -1,7 +1,7 @@
 #include "backup/backup_collection.h"
 
 #include "backup/log_fetch.h"
-#include "backup/object_copier.h"
+#include "maintenance/stored_log.h"
 #include "backup/retained_roots.h"
 #include "common/concurrency.h"
 #include "history/object_marks.h"

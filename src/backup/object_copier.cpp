@@ -29,10 +29,6 @@ Task<Result<LoadedObject>> load_object(ObjectReader& reader, ObjectReference obj
 
 }  // namespace
 
-bool is_decided(const LogState& state, const ObjectId& object) {
-  return object.transaction.epoch <= state.get_epoch() && !may_be_open(state, object.transaction);
-}
-
 bool ObjectCopier::is_skipped(const ObjectReference& object) const {
   return (base_ != nullptr && is_decided(*base_, object.id)) ||
          (copies_garbage_ && !has_child_objects(object.id.kind)) ||

@@ -9,10 +9,6 @@
 
 namespace fenceline {
 
-/// Whether the transaction of `object` has committed or failed by the end of `state`. Garbage never
-/// becomes live again, so a backup of `state` has each such object that a later state needs.
-bool is_decided(const LogState& state, const ObjectId& object);
-
 struct CopyCounts {
   std::uint64_t object_count = 0;
   std::uint64_t byte_count = 0;
@@ -23,7 +19,8 @@ struct CopyCounts {
 /// Copies trees of objects for one pass of a backup, in bounded memory.
 ///
 /// Invariant: an object is written after its children. So a live object in the target has all its
-/// descendants, and a pass resumes an interrupted one without a listing.
+/// descendants, and a pass resumes an interrupted one without a listing. Garbage never becomes live
+/// again, so the target also has each live object whose transaction its position has decided.
 class ObjectCopier {
  public:
   /// `base` is the state of the target, or null. Each object is verified and signed on the executor

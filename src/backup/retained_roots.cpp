@@ -1,6 +1,6 @@
 #include "backup/retained_roots.h"
 
-#include "backup/object_copier.h"
+#include "maintenance/stored_log.h"
 #include "history/history_reader.h"
 
 namespace fenceline {

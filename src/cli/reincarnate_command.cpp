@@ -37,12 +37,12 @@ void add_reincarnate_command(CLI::App& program) {
       "reincarnate", "Give a restored or copied database a new identity, while no server runs");
   const auto options = std::make_shared<ReincarnateOptions>();
   add_store_options(reincarnate, options->store);
-  add_listing_delay_option(reincarnate, options->reincarnation.listing_delay);
+  add_listing_delay_option(reincarnate, options->reincarnation.recovery.listing_delay);
   reincarnate
       .add_option("--accept-loss-at-lsn", options->reincarnation.accepted_loss,
-                  "Continue an incomplete database with the loss that the refusal names")
-      ->type_name("LSN[:CHECKSUM]");
-  add_size_option(reincarnate, "--max-verified-size", options->reincarnation.max_verified_size,
+                  "Continue an incomplete database from a recovery point that `verify` lists")
+      ->type_name("POINT");
+  add_size_option(reincarnate, "--max-verified-size", options->reincarnation.recovery.max_verified_size,
                   "In a larger database, most blocks and indexes are checked only by size");
   set_action(reincarnate, [options] { return run_reincarnation(*options); });
 }

@@ -3,7 +3,7 @@
 #include "cli/commands.h"
 #include "cli/store_options.h"
 #include "common/concurrency.h"
-#include "maintenance/verification.h"
+#include "maintenance/recovery_points.h"
 
 namespace fenceline {
 namespace {
@@ -16,13 +16,12 @@ struct VerifyOptions {
   VerificationOptions verification{.reading = {kDefaultRequestRate, print_progress}};
 };
 
-Status print_verification(VerifyOptions options) {
+Status print_verification(ObjectStore& store, VerifyOptions options) {
   options.verification.store_name = options.store.store_url;
   if (!options.store.endpoint.empty())
     options.verification.store_name += " at " + options.store.endpoint;
-  ASSIGN_OR_RETURN(const auto store, open_store(options.store));
   ASSIGN_OR_RETURN(const VerificationReport report,
-                   run_to_completion(verify_database(*store, *store, options.verification)));
+                   run_to_completion(verify_database(store, store, options.verification)));
   for (const std::string& problem : report.problems) fmt::println("damaged: {}", problem);
   if (report.unrecorded_end) fmt::println("unconfirmed: {}", *report.unrecorded_end);
   for (const std::string& key : report.orphan_keys) fmt::println("orphan: {}", key);
@@ -44,6 +43,29 @@ Status print_verification(VerifyOptions options) {
                     report.problems.size());
 }
 
+Task<Status> print_recovery_points(ObjectStore& store, RecoveryOptions options,
+                                   TimePoint start_time) {
+  CO_ASSIGN_OR_RETURN(const MutableObjects objects, co_await read_mutable_objects(store));
+  CO_ASSIGN_OR_RETURN(const RecoveryPoints found,
+                      co_await find_recovery_points(store, store, objects, options, start_time));
+  if (found.has_running_primary || found.points.front().losses.problems.empty()) co_return Status();
+  for (const std::string& line : format_recovery_points(found.points)) fmt::println("{}", line);
+  co_return Status();
+}
+
+Status run_verification(const VerifyOptions& options) {
+  const TimePoint start_time = Clock::now();
+  ASSIGN_OR_RETURN(const auto store, open_store(options.store));
+  const Status status = print_verification(*store, options);
+  if (!status && options.verification.table_names.empty() && (status.error().code == ErrorCode::kCorruptData ||
+                  status.error().code == ErrorCode::kObjectNotInPrerequisiteState)) {
+    const Status search =
+        run_to_completion(print_recovery_points(*store, {options.verification.listing_delay}, start_time));
+    if (!search) fmt::println("no recovery point: {}", search.error().message);
+  }
+  return status;
+}
+
 }  // namespace
 
 void add_verify_command(CLI::App& program) {
@@ -63,7 +85,7 @@ void add_verify_command(CLI::App& program) {
       ->capture_default_str();
   verify.add_option("--state-file", options->verification.state_path,
                     "Record the progress in this file, and resume from it");
-  set_action(verify, [options] { return print_verification(*options); });
+  set_action(verify, [options] { return run_verification(*options); });
 }
 
 }  // namespace fenceline

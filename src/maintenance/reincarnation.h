@@ -2,15 +2,13 @@
 
 #include <string>
 
-#include "maintenance/stored_log.h"
+#include "maintenance/recovery_points.h"
 
 namespace fenceline {
 
 struct ReincarnationOptions {
   std::string accepted_loss;
-  Duration listing_delay = kDefaultListingDelay;
-  /// Bounds the downtime. See `find_missing_objects`.
-  std::uint64_t max_verified_size = std::uint64_t{8} << 30;
+  RecoveryOptions recovery;
 };
 
 struct ReincarnationReport {
@@ -25,7 +23,7 @@ struct ReincarnationReport {
 /// the original can exchange slots or cached objects with it. Changes no table, but omits those
 /// whose version or partition map is lost. After an error or a crash, it can be run again.
 /// Errors: kObjectNotInPrerequisiteState if a primary is running, or if the bucket lacks slots or
-/// objects and `accepted_loss` is not the value that this error names.
+/// objects and `accepted_loss` selects none of the recovery points in this error's detail.
 Task<Result<ReincarnationReport>> reincarnate_database(ObjectReader& reader, ObjectWriter& writer,
                                                        ReincarnationOptions options);
 

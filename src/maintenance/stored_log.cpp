@@ -77,6 +77,14 @@ bool may_be_open(const LogState& state, TransactionId transaction) {
          !epoch_state.committed_sequences.contains(transaction.sequence);
 }
 
+bool is_decided(const LogState& state, const ObjectId& object) {
+  return object.transaction.epoch <= state.get_epoch() && !may_be_open(state, object.transaction);
+}
+
+bool has_transactions(const EpochState& epoch) {
+  return epoch.lowest_open_sequence > 0 || !epoch.committed_sequences.empty();
+}
+
 Task<Result<std::vector<ListedObject>>> list_after_delay(ObjectWriter& lister, std::string prefix,
                                                          TimePoint listing_time) {
   co_await sleep_for(std::max<Duration>(listing_time - Clock::now(), Duration()));

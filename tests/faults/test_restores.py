@@ -103,6 +103,12 @@ class Database:
         result = self.run_reincarnation(*options)
         assert result.returncode == 0, result.stderr
 
+    def list_recovery_points(self):
+        """Returns the lines of `verify` by LSN, oldest first."""
+        output = self.deployment.run_verify().stdout
+        matches = re.finditer(r"recovery point: continue from lsn=(\d+).*", output)
+        return {int(match[1]): match[0] for match in matches}
+
     def assert_refused(self, message, roles=("candidate", "replica")):
         """Requires `verify`, `reincarnate` and `serve` to refuse the bucket and not change it."""
         objects = self.read_database_objects()
@@ -835,7 +841,7 @@ def test_later_snapshot_replaces_a_lost_slot_although_a_new_table_is_damaged(sta
 
 @pytest.mark.uninstrumented(reason="waits twice for the listing delay")
 @pytest.mark.parametrize("has_objects", [True, False], ids=["intact", "without_objects"])
-def test_later_snapshot_replaces_a_lost_slot_only_if_intact(start_database, has_objects):
+def test_oldest_recovery_point_is_the_newest_intact_one(start_database, has_objects):
     database = start_database()
     wait_until(lambda: "checkpoint" in database.deployment.list_keys())
     old_checkpoint = database.read_objects(["checkpoint"])
@@ -851,7 +857,8 @@ def test_later_snapshot_replaces_a_lost_slot_only_if_intact(start_database, has_
         restore_with_delayed_listings(database, [lost_key])
     else:
         database.delete_objects([lost_key, *new_keys])
-    database.reincarnate(database.run_reincarnation().stderr.split()[-1])
+    oldest_point, *_ = database.list_recovery_points().values()
+    database.reincarnate(oldest_point.split()[-1])
     assert database.read_notes(database.start_candidate()) == ([1, 2] if has_objects else [])
 
 
@@ -877,42 +884,6 @@ def create_lines(database):
     return low_blocks
 
 
-@pytest.mark.parametrize(
-    ("change", "loses_old_block", "uses_snapshot"),
-    [
-        (
-            "CREATE TABLE successor (id int); INSERT INTO successor TABLE lines; DROP TABLE lines",
-            False,
-            False,
-        ),
-        ("UPDATE lines SET id = id + 1", True, False),
-        ("UPDATE lines SET id = id + 1 WHERE id < 10", True, True),
-        ("DELETE FROM lines WHERE id >= 10", True, True),
-    ],
-    ids=["moved_rows", "more_lost_rows", "same_lost_rows", "deleted_rows"],
-)
-def test_later_snapshot_does_not_cost_readable_rows(
-    start_database, change, loses_old_block, uses_snapshot
-):
-    database = start_database("--retention=10m")
-    old_blocks = create_lines(database)
-    mutable_objects = database.read_objects(["checkpoint", "lease"])
-    database.insert_notes([1])
-    lost_key = max(database.deployment.list_keys("log/"))
-    new_blocks = execute_and_list_blocks(database, change)
-    write_later_snapshot(database, lost_key)
-    database.stop_primary()
-    database.write_objects(mutable_objects)
-    database.delete_objects([lost_key, *new_blocks, *old_blocks[:loses_old_block]])
-    refusal = database.run_reincarnation().stderr
-    assert "--accept-loss-at-lsn" in refusal
-    assert ("is outdated" in refusal) == uses_snapshot
-
-
-def read_offered_lsn(database):
-    return int(re.search(r"--accept-loss-at-lsn=(\d+)", database.run_reincarnation().stderr)[1])
-
-
 def insert_before_snapshot(database, note_id):
     """Returns the key of the insertion's COMMIT slot, which a later snapshot covers."""
     database.insert_notes([note_id])
@@ -926,17 +897,26 @@ def read_lsn(database):
         return int(connection.execute("SELECT fenceline_replay_lsn()").fetchone()[0])
 
 
-def test_dropped_table_does_not_exclude_a_snapshot_without_new_damage(start_database):
+@pytest.mark.parametrize("pattern", ["*.table", "*.parquet"])
+def test_newest_complete_commit_is_a_recovery_point(start_database, pattern):
+    """Asynchronous replication of a bucket can deliver a slot before its objects."""
     database = start_database()
-    old_blocks = create_lines(database)
-    mutable_objects = database.read_objects(["checkpoint", "lease"])
-    lost_key = insert_before_snapshot(database, 1)
-    execute_and_list_blocks(database, "DROP TABLE notes")
-    expected_lsn = read_lsn(database)
+    database.insert_notes([1, 2])
+    complete_lsn = read_lsn(database)
+    old_keys = database.deployment.list_keys("objects/")
+    insert_before_snapshot(database, 3)
+    database.insert_notes([4])
     database.stop_primary()
-    database.write_objects(mutable_objects)
-    database.delete_objects([lost_key, *old_blocks])
-    assert read_offered_lsn(database) == expected_lsn
+    database.delete_objects(fnmatch.filter(database.deployment.list_keys() - old_keys, pattern))
+    points = database.list_recovery_points()
+    assert list(points) == [complete_lsn, complete_lsn + 2]
+    assert ['table "public"."notes"' in line for line in points.values()] == [False, True]
+    assert database.run_reincarnation().stderr.splitlines()[-2:] == list(points.values())
+    database.reincarnate(points[complete_lsn].split()[-1])
+    primary = database.start_candidate()
+    database.insert_notes([5])
+    assert database.read_notes(primary) == [1, 2, 5]
+    assert database.deployment.run_verify().returncode == 0
 
 
 def test_damaged_snapshot_replaces_a_log_without_users(start_database):
@@ -954,8 +934,7 @@ def test_damaged_snapshot_replaces_a_log_without_users(start_database):
     assert 'lose a part of table "public"."lines" with' in database.run_reincarnation().stderr
 
 
-@pytest.mark.parametrize("adds_damage", [False, True])
-def test_snapshot_after_a_second_gap_is_compared_with_its_predecessor(start_database, adds_damage):
+def test_each_series_of_slots_is_listed_back_to_an_intact_one(start_database):
     database = start_database()
     wait_until(lambda: "checkpoint" in database.deployment.list_keys())
     mutable_objects = database.read_objects(["checkpoint", "lease"])
@@ -963,17 +942,12 @@ def test_snapshot_after_a_second_gap_is_compared_with_its_predecessor(start_data
     low_blocks = create_lines(database)
     middle_lsn = read_lsn(database)
     lost_keys.append(insert_before_snapshot(database, 2))
-    if adds_damage:
-        lost_keys += low_blocks + execute_and_list_blocks(database, "UPDATE lines SET id = id + 1")
-    else:
-        lost_keys += execute_and_list_blocks(
-            database, "CREATE TABLE scratch (id int); INSERT INTO scratch VALUES (1)"
-        )
+    lost_keys += low_blocks + execute_and_list_blocks(database, "UPDATE lines SET id = id + 1")
     last_lsn = read_lsn(database)
     database.stop_primary()
     database.write_objects(mutable_objects)
     database.delete_objects(lost_keys)
-    assert read_offered_lsn(database) == (middle_lsn if adds_damage else last_lsn)
+    assert list(database.list_recovery_points()) == [middle_lsn - 2, middle_lsn, last_lsn]
 
 
 @pytest.mark.parametrize("is_earlier", [False, True], ids=["later", "earlier"])
@@ -981,20 +955,22 @@ def test_operator_can_select_the_state_before_or_after_a_gap(start_database, is_
     database = start_database()
     create_lines(database)
     mutable_objects = database.read_objects(["checkpoint", "lease"])
-    lost_key = insert_before_snapshot(database, 1)
+    database.insert_notes([1])
+    lost_key = max(database.deployment.list_keys("log/"))
     new_blocks = execute_and_list_blocks(
         database, "CREATE TABLE archive (id int); INSERT INTO archive TABLE lines"
     )
     execute_and_list_blocks(database, "TRUNCATE lines" if is_earlier else "DROP TABLE lines")
+    write_later_snapshot(database, lost_key)
     database.stop_primary()
     database.write_objects(mutable_objects)
     database.delete_objects([lost_key, *new_blocks])
-    alternatives = re.findall("alternative: .*", database.run_reincarnation().stdout)
-    assert len(alternatives) == 1
-    assert ('lose a part of table "public"."archive"' in alternatives[0]) != is_earlier
-    # Without its suffix, the value is that of a refusal that offered only this state.
-    assert database.run_reincarnation(alternatives[0].split()[-1].split("/")[0]).returncode == 1
-    database.reincarnate(alternatives[0].split()[-1])
+    earlier_point, later_point = database.list_recovery_points().values()
+    assert "table" not in earlier_point
+    assert 'lose a part of table "public"."archive"' in later_point
+    # Without its suffix, the value is that of a list in which this was the newest point.
+    assert database.run_reincarnation(earlier_point.split()[-1].split("/")[0]).returncode == 1
+    database.reincarnate((earlier_point if is_earlier else later_point).split()[-1])
     assert database.read_notes(database.start_candidate()) == ([] if is_earlier else [1])
     if is_earlier:
         with database.deployment.connect() as connection:
@@ -1150,7 +1126,7 @@ def test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged(
     wait_for_exit(database.primary, "no longer has")
 
 
-def test_copy_in_the_documented_order_is_accepted_although_checkpoints_pass(start_database):
+def test_copy_from_the_mutable_objects_to_the_blocks_is_accepted_although_checkpoints_pass(start_database):
     database = start_database("--checkpoint-interval=4")
     note_ids = itertools.count()
     wait_until(lambda: "checkpoint" in database.deployment.list_keys())

@@ -84,7 +84,7 @@ Task<> BackupWorkload::run_promotion() {
   if (!scheduler_.draw_chance(0.3)) co_return;
   co_await environment_.wait_for_delay(scheduler_.draw_duration(20s));
   has_promotion_started_ = true;
-  const ReincarnationOptions options{.listing_delay = options_.listing_delay};
+  const ReincarnationOptions options{.recovery = {options_.listing_delay}};
   while (!environment_.is_workload_over && !promoted_lsn_) {
     const auto report = co_await reincarnate_database(target_, target_, options);
     if (!report) continue;
