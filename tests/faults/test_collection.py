@@ -18,6 +18,8 @@ from faults.fault_steps import (
 from support.store_emulator import BUCKET, create_s3_client
 from support.waiting import wait_until
 
+HISTORY_OPTIONS = ["--history-retention=0", "--history-retention=1s"]
+
 
 def wait_for_truncation_to_fences(deployment, tail_slot_count):
     """Waits until the log is one fence per takeover and the slots after the checkpoint."""
@@ -36,8 +38,9 @@ def wait_for_truncation_to_fences(deployment, tail_slot_count):
     wait_until(is_truncated)
 
 
-def test_exchanged_rows_survive_the_collection_of_their_staging_table(start_workload):
-    workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION, candidates=1, replicas=1)
+@pytest.mark.parametrize("history", HISTORY_OPTIONS)
+def test_exchanged_rows_survive_the_collection_of_their_staging_table(start_workload, history):
+    workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION, history, candidates=1, replicas=1)
     deployment, writer = workload.cluster, workload.create_writer()
     group, (replica,) = writer.group, deployment.replicas
     workload.start_readers()
@@ -56,8 +59,9 @@ def test_exchanged_rows_survive_the_collection_of_their_staging_table(start_work
 
 
 @pytest.mark.slow
-def test_bucket_ends_with_only_reachable_objects_and_fences(start_workload):
-    workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION, replicas=1)
+@pytest.mark.parametrize("history", HISTORY_OPTIONS)
+def test_bucket_ends_with_only_reachable_objects_and_fences(start_workload, history):
+    workload = start_workload(SHORT_LEASE, *EAGER_COLLECTION, history, replicas=1)
     deployment, store = workload.cluster, workload.cluster.store
     workload.start_all()
     failed_deletions = store.add_fault("fail_delete_key", probability=0.02)

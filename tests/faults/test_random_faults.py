@@ -13,11 +13,12 @@ FAULT_COUNT = int(os.environ.get("FENCELINE_FAULT_COUNT", 20))
 
 @pytest.mark.timeout(300 + 10 * FAULT_COUNT)
 @pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+@pytest.mark.parametrize("history_retention", ["0", "2s"])
 @pytest.mark.slow
-def test_random_faults_break_no_promise(start_workload, seed):
+def test_random_faults_break_no_promise(start_workload, seed, history_retention):
     # With a cache that is smaller than the large tables, lookups read slices from their owners.
     cache_options = ["--memory-cache=256KiB"] * (seed % 2)
-    options = [*SERVER_OPTIONS, *cache_options]
+    options = [*SERVER_OPTIONS, *cache_options, f"--history-retention={history_retention}"]
     workload = start_workload(*options, candidates=3, replicas=2)
     workload.generator.seed(seed)
     workload.start_extended()
