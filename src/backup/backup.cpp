@@ -50,7 +50,8 @@ Task<Status> Backup::copy_present_position() {
   const LogState* base = log_->get_state();
   if (base == nullptr || base->next_slot != lease.next_slot() || lease.is_backup()) {
     const SlotIndex slot_limit = log_->get_pointer().next_slot() + options_.checkpoint_interval;
-    CO_ASSIGN_OR_RETURN(FetchedLog source_log, co_await fetch_log(source_, lease, base, slot_limit));
+    CO_ASSIGN_OR_RETURN(FetchedLog source_log,
+                        co_await fetch_log(source_, lease, base, slot_limit));
     CO_RETURN_IF_ERROR(co_await copy_position(std::move(source_log)));
   }
   status_.held_garbage_ordinal = log_->get_state()->garbage.get_end_ordinal();
@@ -66,7 +67,8 @@ Task<Status> Backup::copy_position(FetchedLog source_log) {
     CO_RETURN_IF_ERROR(co_await log_->check_continuation(source_, state));
   if (base != nullptr && base->next_slot == state.next_slot) co_return Status();
   status_.source_lsn = state.lsn;
-  const std::uint64_t first_new_ordinal = (base != nullptr ? *base : state).garbage.get_end_ordinal();
+  const std::uint64_t first_new_ordinal =
+      (base != nullptr ? *base : state).garbage.get_end_ordinal();
   status_.held_garbage_ordinal = first_new_ordinal;
 
   ObjectCopier copier(source_, target_, base, options_.get_executor, status_.counts);

@@ -32,9 +32,9 @@ struct BackupStatus {
 /// Invariant: from its first checkpoint on, the target holds one position of the source's log, with
 /// every object that the tables and the history of that position reference.
 ///
-/// Race: the source collects an object before it is copied. The pass then fails before it writes the
-/// log, and the next one copies a later position. The garbage of skipped positions is unknown, so
-/// `checkpoint` records with that position that the target needs a sweep. See models/backup.pml.
+/// Race: the source collects an object before it is copied. The pass then fails before it writes
+/// the log, and the next one copies a later position. The garbage of skipped positions is unknown,
+/// so `checkpoint` records with that position that the target needs a sweep. See models/backup.pml.
 class Backup {
  public:
   Backup(ObjectReader& source, ObjectStore& target, BackupOptions options)

@@ -1,10 +1,10 @@
 #include "backup/backup_collection.h"
 
 #include "backup/log_fetch.h"
-#include "maintenance/stored_log.h"
 #include "backup/retained_roots.h"
 #include "common/concurrency.h"
 #include "history/object_marks.h"
+#include "maintenance/stored_log.h"
 #include "replication/effect_executor.h"
 
 namespace fenceline {
@@ -22,7 +22,8 @@ Task<Status> append_if_absent(ObjectReader& source, std::string key,
                               std::vector<std::string>& keys) {
   const ByteRange first_byte{0, 1};
   const auto probe = co_await source.read_range(key, first_byte, make_backup_request_options());
-  if (!probe && probe.error().code != ErrorCode::kNotFound) co_return std::unexpected(probe.error());
+  if (!probe && probe.error().code != ErrorCode::kNotFound)
+    co_return std::unexpected(probe.error());
   if (!probe) keys.push_back(std::move(key));
   co_return Status();
 }

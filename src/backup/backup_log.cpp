@@ -20,14 +20,18 @@ std::unexpected<Error> make_refusal(std::string_view cause) {
 /// Succeeds if `key` has `bytes` afterwards.
 Task<Status> create_object(ObjectStore& target, std::string key, SharedBytes bytes) {
   const WriteCondition condition{.must_be_absent = true};
-  const auto result =
-      co_await target.write_object(key, bytes, condition, make_backup_request_options(bytes.size()));
-  if (result) co_return Status();
-  CO_ASSIGN_OR_RETURN(const ObjectContent stored, co_await read_if_present(target, key));
-  if (stored.bytes == bytes) co_return Status();
-  if (stored.entity_tag.empty()) co_return std::unexpected(result.error());
-  co_return make_error(ErrorCode::kPreconditionFailed,
- "the backup has another {}; if `fenceline reincarnate` was interrupted, run it again", key);
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto result = co_await target.write_object(key, bytes, condition,
+                                                     make_backup_request_options(bytes.size()));
+    if (result) co_return Status();
+    CO_ASSIGN_OR_RETURN(const ObjectContent stored, co_await read_if_present(target, key));
+    if (stored.bytes == bytes) co_return Status();
+    if (!stored.entity_tag.empty()) break;
+    if (attempt_count == kMaxBackupAttemptCount) co_return std::unexpected(result.error());
+  }
+  co_return make_error(
+      ErrorCode::kPreconditionFailed,
+      "the backup has another {}; if `fenceline reincarnate` was interrupted, run it again", key);
 }
 
 Task<Status> copy_fence(ObjectReader& source, ObjectStore& target, std::string key) {
@@ -106,7 +110,8 @@ Task<Status> BackupLog::check_continuation(ObjectReader& source, const LogState&
 }
 
 Task<Status> BackupLog::append_slots(FetchedLog log) {
-  FENCELINE_ASSERT(!log.slots.empty() && state_.next_slot + log.slots.size() == log.state.next_slot);
+  FENCELINE_ASSERT(!log.slots.empty() &&
+                   state_.next_slot + log.slots.size() == log.state.next_slot);
   const auto create_slot = [&](std::size_t offset) {
     return create_object(*target_, format_slot_key(state_.next_slot + offset), log.slots[offset]);
   };
@@ -132,7 +137,8 @@ Task<Status> BackupLog::write_checkpoint(ObjectReader& source, LogState state, b
   const auto start_copy = [&](std::size_t index) {
     return copy_fence(source, *target_, format_slot_key(new_fences[index]));
   };
-  CO_RETURN_IF_ERROR(co_await run_concurrently(new_fences.size(), kMaxConcurrentWrites, start_copy));
+  CO_RETURN_IF_ERROR(
+      co_await run_concurrently(new_fences.size(), kMaxConcurrentWrites, start_copy));
   Checkpoint checkpoint = encode_checkpoint(state);
   checkpoint.pointer.set_needs_sweep(needs_sweep);
   CO_RETURN_IF_ERROR(co_await create_object(*target_, format_snapshot_key(checkpoint.pointer),

@@ -1,5 +1,7 @@
 #include "backup/log_fetch.h"
 
+#include "common/byte_order.h"
+#include "common/checksum.h"
 #include "common/concurrency.h"
 #include "object_store/transfer_time.h"
 
@@ -7,6 +9,14 @@ namespace fenceline {
 namespace {
 
 constexpr SlotIndex kMaxConcurrentSlotReads = 64;
+constexpr std::uint64_t kMaxSnapshotSize = 256 << 20;
+
+bool has_valid_checksum(std::string_view envelope) {
+  if (envelope.size() < sizeof(std::uint64_t)) return false;
+  const std::string_view content = envelope.substr(0, envelope.size() - sizeof(std::uint64_t));
+  return compute_checksum(content).value ==
+         load_big_endian<std::uint64_t>(&envelope[content.size()]);
+}
 
 Status apply_slot(const proto::LogSlot& slot, const SharedBytes& bytes, FetchedLog& log) {
   ASSIGN_OR_RETURN(const std::vector<Commit> commits, log.state.apply_slot(slot, bytes));
@@ -61,9 +71,15 @@ RequestOptions make_backup_request_options(std::uint64_t size) {
 }
 
 Task<Result<ObjectContent>> read_if_present(ObjectReader& reader, std::string key) {
-  auto content = co_await reader.read_object(std::move(key), make_backup_request_options());
-  if (!content && content.error().code == ErrorCode::kNotFound) co_return ObjectContent();
-  co_return content;
+  const std::uint64_t max_size = key.starts_with(kSnapshotPrefix) ? kMaxSnapshotSize : 0;
+  for (int attempt_count = 1;; ++attempt_count) {
+    auto content = co_await reader.read_object(key, make_backup_request_options(max_size));
+    if (!content && content.error().code == ErrorCode::kNotFound) co_return ObjectContent();
+    if (!content || has_valid_checksum(content->bytes.get_view()) ||
+        attempt_count == kMaxBackupAttemptCount) {
+      co_return content;
+    }
+  }
 }
 
 Task<Result<FetchedLog>> fetch_log(ObjectReader& reader, proto::Lease lease, const LogState* base,
@@ -88,9 +104,10 @@ Task<Result<FetchedLog>> fetch_log(ObjectReader& reader, proto::Lease lease, con
   log.committed_versions.clear();
   log.state = LogState{IncarnationId{lease.incarnation()}};
   if (log.pointer.next_slot() > 0) {
-    CO_ASSIGN_OR_RETURN(const ObjectContent snapshot,
-                        co_await reader.read_object(format_snapshot_key(log.pointer),
-                                                    make_backup_request_options(256 << 20)));
+    const std::string key = format_snapshot_key(log.pointer);
+    CO_ASSIGN_OR_RETURN(const ObjectContent snapshot, co_await read_if_present(reader, key));
+    if (snapshot.entity_tag.empty())
+      co_return make_error(ErrorCode::kNotFound, "{} is missing", key);
     const Checkpoint checkpoint{log.pointer, snapshot.bytes};
     CO_ASSIGN_OR_RETURN(log.state, decode_checkpoint(checkpoint));
   }

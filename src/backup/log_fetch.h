@@ -13,10 +13,14 @@
 /// slot shows, and the checksum chain confirms the slots before it.
 namespace fenceline {
 
+/// A pass needs each of its requests to succeed, so it repeats those that the store's client does
+/// not.
+inline constexpr int kMaxBackupAttemptCount = 4;
+
 /// For a request of the backup that transfers `size` bytes.
 RequestOptions make_backup_request_options(std::uint64_t size = 0);
 
-/// An absent object gives an empty entity tag.
+/// Reads an object of the log, again if it is damaged. An absent one gives an empty entity tag.
 Task<Result<ObjectContent>> read_if_present(ObjectReader& reader, std::string key);
 
 struct FetchedLog {

@@ -19,7 +19,8 @@ constexpr double kUngrantedShare = 0.1;
 }  // namespace
 
 bool PrimaryLink::has_primary() const {
-  return heartbeat_count_ > 0 && Clock::now() < heartbeat_time_ + AdmissionController::kGrantLifetime;
+  return heartbeat_count_ > 0 &&
+         Clock::now() < heartbeat_time_ + AdmissionController::kGrantLifetime;
 }
 
 Task<Status> PrimaryLink::connect_to_holder() {

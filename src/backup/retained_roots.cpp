@@ -1,7 +1,7 @@
 #include "backup/retained_roots.h"
 
-#include "maintenance/stored_log.h"
 #include "history/history_reader.h"
+#include "maintenance/stored_log.h"
 
 namespace fenceline {
 namespace {

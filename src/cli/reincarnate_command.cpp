@@ -42,7 +42,8 @@ void add_reincarnate_command(CLI::App& program) {
       .add_option("--accept-loss-at-lsn", options->reincarnation.accepted_loss,
                   "Continue an incomplete database from a recovery point that `verify` lists")
       ->type_name("POINT");
-  add_size_option(reincarnate, "--max-verified-size", options->reincarnation.recovery.max_verified_size,
+  add_size_option(reincarnate, "--max-verified-size",
+                  options->reincarnation.recovery.max_verified_size,
                   "In a larger database, most blocks and indexes are checked only by size");
   set_action(reincarnate, [options] { return run_reincarnation(*options); });
 }

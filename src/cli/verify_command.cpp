@@ -57,10 +57,11 @@ Status run_verification(const VerifyOptions& options) {
   const TimePoint start_time = Clock::now();
   ASSIGN_OR_RETURN(const auto store, open_store(options.store));
   const Status status = print_verification(*store, options);
-  if (!status && options.verification.table_names.empty() && (status.error().code == ErrorCode::kCorruptData ||
-                  status.error().code == ErrorCode::kObjectNotInPrerequisiteState)) {
-    const Status search =
-        run_to_completion(print_recovery_points(*store, {options.verification.listing_delay}, start_time));
+  if (!status && options.verification.table_names.empty() &&
+      (status.error().code == ErrorCode::kCorruptData ||
+       status.error().code == ErrorCode::kObjectNotInPrerequisiteState)) {
+    const Status search = run_to_completion(
+        print_recovery_points(*store, {options.verification.listing_delay}, start_time));
     if (!search) fmt::println("no recovery point: {}", search.error().message);
   }
   return status;

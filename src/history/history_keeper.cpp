@@ -87,7 +87,16 @@ Task<Result<std::vector<QualifiedName>>> HistoryKeeper::purge_history(
 Task<Result<std::vector<QualifiedName>>> HistoryKeeper::run_purge(
     std::vector<QualifiedName> names) {
   const HistoryReader reader(make_store_loader(reader_), catalog_);
-  CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await plan_purge(reader, std::move(names)));
+  CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await plan_purge(reader, names));
+  if (!plan.merged_tables.empty()) {
+    std::set<TableId> cleared_tables;
+    for (const TableEntry& entry : plan.merged_tables) {
+      CO_RETURN_IF_ERROR(co_await options_.drop_merged_segments(entry));
+      cleared_tables.insert(entry.id);
+    }
+    const HistoryReader later_reader(make_store_loader(reader_), catalog_);
+    CO_ASSIGN_OR_RETURN(plan, co_await plan_purge(later_reader, names, cleared_tables));
+  }
   // The first record ends the versions. Children precede their parents, so that a repetition of an
   // interrupted purge finds the objects that remain.
   const std::vector<Garbage> garbage = std::exchange(plan.step.garbage, {});

@@ -20,6 +20,8 @@ struct HistoryOptions {
   Duration damage_timeout = std::chrono::minutes(10);
   std::size_t segment_commit_count = 512;
   std::function<absl::Time()> read_wall_clock;
+  /// Commits a version of the table without merged index segments.
+  std::function<Task<Status>(TableEntry)> drop_merged_segments;
 };
 
 /// Runs the steps of history_step.h, one at a time, while this server is the primary. It keeps no

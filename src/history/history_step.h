@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "history/history_reader.h"
@@ -50,11 +51,15 @@ struct PurgePlan {
   HistoryStep step;
   /// The other existing tables whose former versions end.
   std::vector<QualifiedName> other_tables;
+  /// The tables whose merged index segments may have the keys of purged rows. If there is one,
+  /// `step` is unusable: drop those segments, and plan again with these as `cleared_tables`.
+  std::vector<TableEntry> merged_tables;
 };
 /// Ends the former versions of the tables, existing or dropped, that have the first of `names` that
 /// any has. So end those of each table that has referenced one of their objects.
 /// Errors: kUndefinedTable; kDependentObjectsStillExist if another table still references one;
 /// kProgramLimitExceeded.
-Task<Result<PurgePlan>> plan_purge(const HistoryReader& reader, std::vector<QualifiedName> names);
+Task<Result<PurgePlan>> plan_purge(const HistoryReader& reader, std::vector<QualifiedName> names,
+                                   std::set<TableId> cleared_tables = {});
 
 }  // namespace fenceline

@@ -84,7 +84,7 @@ Task<Result<std::vector<Garbage>>> ObjectMarks::select_tree(ObjectReference root
       subtrees.push_back({child, has_child_objects(child.id.kind)});
   }
   std::ranges::stable_partition(subtrees, &Garbage::is_recursive);
-  is_in_large_tree |= subtrees.size() >= kMinLargeTreeChildCount;
+  is_in_large_tree |= keeps_large_trees_ && subtrees.size() >= kMinLargeTreeChildCount;
   CO_ASSIGN_OR_RETURN(std::vector<Garbage> garbage,
                       co_await select_objects(subtrees, is_in_large_tree));
   const bool is_whole_tree = is_in_large_tree && garbage == subtrees;

@@ -34,6 +34,11 @@ class ObjectMarks {
   Task<Result<std::vector<Garbage>>> select_garbage(std::vector<Garbage> candidates) {
     return select_objects(std::move(candidates), false);
   }
+  /// Like `select_garbage`, but this and each later call gives every object an entry of its own.
+  Task<Result<std::vector<Garbage>>> list_garbage(std::vector<Garbage> candidates) {
+    keeps_large_trees_ = false;
+    return select_garbage(std::move(candidates));
+  }
   /// The objects of `mark_trees` at which `select_garbage` has stopped.
   const std::map<ObjectId, TableObject>& get_retained_roots() const { return retained_roots_; }
 
@@ -52,6 +57,7 @@ class ObjectMarks {
   absl::flat_hash_map<std::uint64_t, TableId> tables_;
   TableGroups sharing_tables_;
   std::map<ObjectId, TableObject> retained_roots_;
+  bool keeps_large_trees_ = true;
 };
 
 /// Like `read_child_objects`.

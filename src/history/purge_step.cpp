@@ -10,6 +10,7 @@
 #include "catalog/merged_segment.h"
 #include "catalog/object_graph.h"
 #include "catalog/table_version.h"
+#include "common/concurrency.h"
 #include "history/history_step.h"
 #include "history/object_marks.h"
 
@@ -18,6 +19,7 @@ namespace {
 
 /// Half of the garbage queue's limit, at about 30 bytes for each entry.
 constexpr std::size_t kMaxPurgedObjectCount = 4'000'000;
+constexpr std::size_t kMaxConcurrentReads = 64;
 
 std::unexpected<Error> make_size_error() {
   return make_error(ErrorCode::kProgramLimitExceeded,
@@ -28,8 +30,11 @@ std::unexpected<Error> make_size_error() {
 
 class PurgePlanner {
  public:
-  explicit PurgePlanner(const HistoryReader& reader)
-      : reader_(reader), state_(reader.get_state()), snapshot_(reader.get_snapshot()) {}
+  PurgePlanner(const HistoryReader& reader, std::set<TableId> cleared_tables)
+      : reader_(reader),
+        state_(reader.get_state()),
+        snapshot_(reader.get_snapshot()),
+        cleared_tables_(std::move(cleared_tables)) {}
 
   Task<Result<PurgePlan>> plan_step(const std::vector<QualifiedName>& names) {
     CO_ASSIGN_OR_RETURN(const std::set<TableId> named_tables, co_await find_tables(names));
@@ -43,16 +48,23 @@ class PurgePlanner {
                            "its objects; drop that table, or run VACUUM FULL on it",
                            names[0].name, snapshot_.find_table(id)->name.name);
     }
-    for (const auto& [id, table] : tables_) {
-      const TableEntry* entry = snapshot_.find_table(id);
-      if (entry == nullptr || table.is_purged) continue;
-      CO_RETURN_IF_ERROR(co_await check_merged_segments(*entry, names[0]));
-    }
+    add_sharing_tables();
+    for (const TableId id : cleared_tables_) add_purged_table(tables_.at(id));
     // `plan_release` cannot mark a purged version, so none may lead to a shared object's next
     // table.
-    while (add_sharing_tables() && has_sharing_group_) {
+    while (has_sharing_group_ && add_sharing_tables()) {
     }
     PurgePlan plan{HistoryStep(state_)};
+    if (cleared_tables_.empty()) {
+      // The transfer that connected a former parent can be released already.
+      const std::vector<const TableEntry*> entries = snapshot_.list_tables();
+      const auto start_check = [&](std::size_t index) {
+        return append_merged_table(*entries[index], plan.merged_tables);
+      };
+      CO_RETURN_IF_ERROR(
+          co_await run_concurrently(entries.size(), kMaxConcurrentReads, start_check));
+      if (!plan.merged_tables.empty()) co_return plan;
+    }
     CO_ASSIGN_OR_RETURN(plan.step.garbage, co_await select_garbage());
     if (plan.step.garbage.size() > kMaxPurgedObjectCount) co_return make_size_error();
     plan.step.update.set_max_restore_lsn(snapshot_.get_lsn().value);
@@ -128,7 +140,9 @@ class PurgePlanner {
     CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
     for (const QualifiedName& name : names) {
       if (!named_tables.contains(name)) continue;
-      for (const std::set<TableId>& group : links.list_groups(named_tables.at(name))) {
+      std::set<TableId> members = named_tables.at(name);
+      members.insert(cleared_tables_.begin(), cleared_tables_.end());
+      for (const std::set<TableId>& group : links.list_groups(members)) {
         has_sharing_group_ |= contains_any(group, sharing_tables);
         for (const TableId id : group) {
           ConnectedTable& table = tables_.try_emplace(id, reader_.get_loader()).first->second;
@@ -176,9 +190,11 @@ class PurgePlanner {
     co_return co_await table.readable_objects.mark_trees(std::move(roots));
   }
 
-  /// Fails if a merged index segment of `entry` has the entries of a purged segment.
-  Task<Status> check_merged_segments(const TableEntry& entry,
-                                     const QualifiedName& purged_name) const {
+  /// Appends `entry` if it has a merged index segment, and is purged or has merged a purged
+  /// segment.
+  Task<Status> append_merged_table(const TableEntry& entry,
+                                   std::vector<TableEntry>& entries) const {
+    const bool is_table_purged = tables_.contains(entry.id) && tables_.at(entry.id).is_purged;
     const ObjectLoader& load_object = reader_.get_loader();
     CO_ASSIGN_OR_RETURN(const SharedBytes version_bytes, co_await load_object(entry.version));
     CO_ASSIGN_OR_RETURN(const auto stored, decode_table_version(version_bytes.get_view()));
@@ -186,11 +202,9 @@ class PurgePlanner {
     for (const MergedSegmentReference& reference : stored.version.merged_segments) {
       CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await load_object(reference.object));
       CO_ASSIGN_OR_RETURN(const MergedSegment merged, decode_merged_segment(bytes.get_view()));
-      if (std::ranges::none_of(merged.source_ids, is_purged)) continue;
-      co_return make_error(ErrorCode::kDependentObjectsStillExist,
-                           "cannot purge the history of table \"{}\" because an index of table "
-                           "\"{}\" still has the keys of its rows; run VACUUM FULL on that table",
-                           purged_name.name, entry.name.name);
+      if (!is_table_purged && std::ranges::none_of(merged.source_ids, is_purged)) continue;
+      entries.push_back(entry);
+      break;
     }
     co_return Status();
   }
@@ -227,6 +241,7 @@ class PurgePlanner {
   Task<Result<std::vector<Garbage>>> select_garbage() {
     std::vector<Garbage> candidates;
     // These go last, since an earlier purge may have made garbage of a root without its children.
+    // They are listed singly, since its deletions can also remove the root of any tree.
     std::vector<Garbage> older_candidates;
     for (const auto& [id, table] : tables_) {
       retained_objects_.add_marks(table.is_purged ? table.current_objects : table.readable_objects);
@@ -241,7 +256,7 @@ class PurgePlanner {
     }
     CO_ASSIGN_OR_RETURN(auto garbage, co_await retained_objects_.select_garbage(candidates));
     CO_ASSIGN_OR_RETURN(const auto older_garbage,
-                        co_await retained_objects_.select_garbage(older_candidates));
+                        co_await retained_objects_.list_garbage(older_candidates));
     garbage.insert(garbage.end(), older_garbage.begin(), older_garbage.end());
     co_return garbage;
   }
@@ -275,6 +290,7 @@ class PurgePlanner {
   const HistoryReader& reader_;
   const HistoryState& state_;
   const CatalogSnapshot& snapshot_;
+  const std::set<TableId> cleared_tables_;
   std::map<TableId, ConnectedTable> tables_;
   /// Whether one of `tables_` is in a sharing group, or will be.
   bool has_sharing_group_ = false;
@@ -285,8 +301,9 @@ class PurgePlanner {
 
 }  // namespace
 
-Task<Result<PurgePlan>> plan_purge(const HistoryReader& reader, std::vector<QualifiedName> names) {
-  PurgePlanner planner(reader);
+Task<Result<PurgePlan>> plan_purge(const HistoryReader& reader, std::vector<QualifiedName> names,
+                                   std::set<TableId> cleared_tables) {
+  PurgePlanner planner(reader, std::move(cleared_tables));
   co_return co_await planner.plan_step(names);
 }
 

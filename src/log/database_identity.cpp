@@ -59,7 +59,8 @@ SharedBytes encode_identity(const DatabaseIdentity& identity) {
 Result<DatabaseIdentity> decode_identity(const SharedBytes& bytes) {
   ASSIGN_OR_RETURN(const auto message, decode_log_object<proto::DatabaseIdentity>(bytes));
   return DatabaseIdentity{IncarnationId{message.incarnation()}, message.peer_secret(),
-                          get_format_version(bytes.get_view()) < kFormatVersion, message.is_backup()};
+                          get_format_version(bytes.get_view()) < kFormatVersion,
+                          message.is_backup()};
 }
 
 Task<Result<DatabaseIdentity>> load_identity(ObjectReader& reader, ObjectWriter* writer) {

@@ -298,7 +298,10 @@ void LogReader::load_snapshot(const proto::CheckpointPointer& pointer) {
     }
     if (!result) return finish_pass(std::unexpected(result.error()));
     Result<LogState> state = decode_checkpoint({pointer, result->bytes});
-    if (!state) return finish_pass(std::unexpected(state.error()));
+    if (!state) {
+      return finish_pass(make_error(state.error().code, "cannot decode {}: {}",
+                                    format_snapshot_key(pointer), state.error().message));
+    }
     check_incarnation(effects_, format_snapshot_key(pointer), state->incarnation,
                       state_.incarnation);
     if (effects_.is_stopped()) return;

@@ -112,7 +112,8 @@ std::optional<LogState> rewind_series(const SlotSeries& series, const Verificati
     }
     return state;
   };
-  const SlotIndex count = replay_slots(series.slots.size()).next_slot - series.first_state.next_slot;
+  const SlotIndex count =
+      replay_slots(series.slots.size()).next_slot - series.first_state.next_slot;
   if (count == 0) return std::nullopt;
   return replay_slots(count - 1);
 }
@@ -126,12 +127,17 @@ std::optional<std::string> describe_later_epoch(const AuditedLog& log,
       std::max(lease.epoch(), objects.pointer.message ? objects.pointer.message->epoch() : 0)};
   const auto& epochs = log.state.epochs;
   const std::ranges::subrange later_epochs(epochs.upper_bound(named_epoch), epochs.end());
-  if (lease.is_backup() || std::ranges::none_of(later_epochs | std::views::values, has_transactions))
+  if (lease.is_backup() ||
+      std::ranges::none_of(later_epochs | std::views::values, has_transactions))
     return std::nullopt;
   return fmt::format(
       "{} and the later slots are of a primary after epoch={} of `lease` and `checkpoint`; if the "
       "backup lacks them, restore it into an empty prefix",
       format_slot_key(later_epochs.front().second.takeover_slot), named_epoch);
+}
+
+bool ends_with_fence(const LogState& state) {
+  return state.find_epoch_before(state.next_slot - 1) != state.get_epoch();
 }
 
 /// Identifies what remains of the database, so that the acceptance of one loss covers no other.
@@ -155,8 +161,10 @@ class RecoverySearch {
         start_time_(start_time) {}
 
   Task<Result<RecoveryPoints>> find_points() {
-    // `checkpoint` has priority over `identity`, which an interrupted reincarnation has not replaced.
-    IncarnationId incarnation{objects_.pointer.message ? objects_.pointer.message->incarnation() : 0};
+    // `checkpoint` has priority over `identity`, which an interrupted reincarnation has not
+    // replaced.
+    IncarnationId incarnation{objects_.pointer.message ? objects_.pointer.message->incarnation()
+                                                       : 0};
     if (incarnation == IncarnationId()) {
       CO_ASSIGN_OR_RETURN(incarnation, co_await read_incarnation(reader_));
     }
@@ -169,7 +177,8 @@ class RecoverySearch {
       problem_ = describe_later_epoch(*log, objects_);
       if (!problem_) problem_ = describe_unrecorded_end(*log);
       CO_RETURN_IF_ERROR(co_await add_point(log->state));
-      points_.back().is_log_complete = true;
+      points_.back().is_log_complete = !log->problem;
+      points_.back().is_only_uncertain = problem_ && points_.back().losses.problems.size() == 1;
     } else {
       problem_ = log.error().message;
     }
@@ -192,9 +201,13 @@ class RecoverySearch {
       co_return make_error(ErrorCode::kCorruptData, "`lease` is damaged");
     CO_ASSIGN_OR_RETURN(AuditedLog log, co_await audit_stored_log(reader_, &lister_, incarnation));
     log.start_time = start_time_;
-    CO_ASSIGN_OR_RETURN(log, co_await confirm_log_end(reader_, lister_, log, options_.listing_delay));
+    CO_ASSIGN_OR_RETURN(log,
+                        co_await confirm_log_end(reader_, lister_, log, options_.listing_delay));
     has_running_primary_ = log.has_running_primary;
-    if (!log.problem) co_return log;
+    // The unpublished slots of a backup can follow the fence of an interrupted promotion.
+    const bool is_backup = objects_.lease.message && objects_.lease.message->is_backup();
+    if (!log.problem || (is_backup && objects_.pointer.message && ends_with_fence(log.state)))
+      co_return log;
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}{}",
                          objects_.pointer.message ? "" : "`checkpoint` is missing, and ",
                          *log.problem);
@@ -204,7 +217,8 @@ class RecoverySearch {
     const AuditedLog log{.state = state, .problem = problem_, .start_time = start_time_};
     RecoveryPoint point{std::move(state)};
     CO_ASSIGN_OR_RETURN(point.losses, co_await find_missing_objects(reader_, lister_, log,
-                                                                    options_.max_verified_size, options_.listing_delay));
+                                                                    options_.max_verified_size,
+                                                                    options_.listing_delay));
     const auto is_system_table = [&](TableId table) {
       return point.state.tables.at(table).name.schema == kSystemSchemaName;
     };

@@ -38,6 +38,8 @@ struct RecoveryPoint {
   std::string id;
   /// Whether the log is known to end here.
   bool is_log_complete = false;
+  /// Whether nothing is missing, but the log may not end where that of the original did.
+  bool is_only_uncertain = false;
   /// Whether it gives up readable slots.
   bool precedes_slots = false;
 };

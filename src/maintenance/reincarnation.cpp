@@ -33,6 +33,8 @@ Result<RecoveryPoint> select_point(const std::vector<RecoveryPoint>& points,
                  problems.front(), problems.size(),
                  lines.empty() ? "; they hold the users, without which nobody can log in"
                                : ", or give them up and choose a recovery point");
+  if (points.front().is_only_uncertain)
+    refusal.error().message = problems.front() + "; to continue nevertheless, accept this point";
   refusal.error().detail = fmt::to_string(fmt::join(lines, "\n"));
   return refusal;
 }

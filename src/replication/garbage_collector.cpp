@@ -131,8 +131,7 @@ void GarbageCollector::add_abandoned_step(const proto::GarbageBatch& batch) {
 /// Defers `objects` if `step`, which deletes them, fails.
 void GarbageCollector::add_garbage_step(Step step, std::vector<proto::Garbage> objects,
                                         BatchOrigin origin) {
-  add_step(std::move(step), [this, origin,
-                             objects = std::move(objects)](bool has_succeeded) {
+  add_step(std::move(step), [this, origin, objects = std::move(objects)](bool has_succeeded) {
     if (has_succeeded) return;
     const std::size_t part_size = (objects.size() + kDeferredPartCount - 1) / kDeferredPartCount;
     for (const auto& part : objects | std::views::chunk(part_size)) {
@@ -144,8 +143,7 @@ void GarbageCollector::add_garbage_step(Step step, std::vector<proto::Garbage> o
   });
 }
 
-void GarbageCollector::add_deletion_step(std::vector<proto::Garbage> objects,
-                                         BatchOrigin origin) {
+void GarbageCollector::add_deletion_step(std::vector<proto::Garbage> objects, BatchOrigin origin) {
   DeleteEffect deletion;
   for (const proto::Garbage& garbage : objects) {
     if (const auto object = decode_reference(garbage.object()))

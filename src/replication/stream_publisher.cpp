@@ -53,8 +53,8 @@ void StreamPublisher::update_backup_time() {
   for (const Follower& follower : followers_ | std::views::values) {
     if (!follower.report.has_backup()) continue;
     const proto::BackupReport& backup = follower.report.backup();
-    const Duration lag = std::chrono::milliseconds(static_cast<std::uint32_t>(
-        std::min<std::uint64_t>(backup.lag_ms(), UINT32_MAX)));
+    const Duration lag = std::chrono::milliseconds(
+        static_cast<std::uint32_t>(std::min<std::uint64_t>(backup.lag_ms(), UINT32_MAX)));
     time = std::min(time,
                     backup.has_lag_ms() ? follower.report_time - lag : backup_time_.value_or(time));
   }
@@ -65,7 +65,8 @@ std::uint64_t StreamPublisher::get_held_ordinal() const {
   std::uint64_t ordinal = UINT64_MAX;
   for (const Follower& follower : followers_ | std::views::values) {
     const proto::BackupReport& backup = follower.report.backup();
-    if (backup.has_held_garbage_ordinal()) ordinal = std::min(ordinal, backup.held_garbage_ordinal());
+    if (backup.has_held_garbage_ordinal())
+      ordinal = std::min(ordinal, backup.held_garbage_ordinal());
   }
   return ordinal;
 }

@@ -104,8 +104,9 @@ void StagedLoader::confirm_copies(Lsn copied_lsn) {
 void StagedLoader::handle_slot(const LogState& state, std::span<const Commit> commits) {
   const std::scoped_lock lock(mutex_);
   apply_new_garbage(state.garbage);
-  // A purge need not list each of its objects.
-  const std::uint64_t purge_count = state.history.index->purge_count();
+  // A purge need not list each of its objects, and a load can succeed until they are collected.
+  const std::uint64_t purge_count =
+      state.history.index->purge_count() - state.history.uncollected_purge_count;
   if (std::exchange(purge_count_, purge_count) != purge_count)
     inventory_.expire_objects(TimePoint::max());
   if (inventory_.get_object_count() == 0 || state.epochs.empty()) return;

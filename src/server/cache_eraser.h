@@ -17,12 +17,12 @@ class Filler;
 /// or interrupted erases again.
 ///
 /// Race: a statement that began before the purge caches a purged object again. A second erasure
-/// therefore follows the deletion of those objects from the bucket.
+/// therefore follows the log's record that those objects have left the bucket.
 class CacheEraser {
  public:
-  /// `filler` may be null. `retention` is the delay of garbage collection.
+  /// `filler` may be null.
   CacheEraser(const Catalog& catalog, DiskTier& disk, Filler* filler,
-              const std::filesystem::path& directory, Duration retention);
+              const std::filesystem::path& directory);
 
   /// Call it once the catalog has caught up, and before the server answers.
   Task<> erase_after_missed_purge();
@@ -34,7 +34,6 @@ class CacheEraser {
   DiskTier& disk_;
   Filler* const filler_;
   const std::filesystem::path count_path_;
-  const Duration retention_;
   std::uint64_t recorded_purge_count_ = 0;
 };
 

@@ -25,6 +25,7 @@
 #include "log/format_upgrade.h"
 #include "maintenance/compaction_job.h"
 #include "maintenance/index_job.h"
+#include "maintenance/merged_segment_drop.h"
 #include "maintenance/table_job_runner.h"
 #include "object_store/store_checks.h"
 #include "object_store/store_url.h"
@@ -129,7 +130,7 @@ class Server {
     if (filler_) filler_->start_filling();
     if (DiskTier* disk = cache_->get_local_reader().get_disk()) {
       cache_eraser_.emplace(*catalog_, *disk, filler_ ? &*filler_ : nullptr,
-                            options_.cache.directory, options_.replication.protocol.retention);
+                            options_.cache.directory);
       run_task(cache_eraser_->erase_after_missed_purge());
       spawn_task(control_loop_.get_executor(), cache_eraser_->follow_purges());
     }
@@ -354,7 +355,9 @@ class Server {
           *catalog_, *store_, *writer_, *replication_, *replication_,
           HistoryOptions{.retention = protocol.history_retention,
                          .damage_timeout = std::max<Duration>(protocol.retention, 10s),
-                         .read_wall_clock = read_wall_clock});
+                         .read_wall_clock = read_wall_clock,
+                         .drop_merged_segments = std::bind_front(commit_merged_segment_drop,
+                                                                 std::ref(*transactions_))});
     }
     history_.emplace(*catalog_, *replication_, history_keeper_ ? &*history_keeper_ : nullptr,
                      history_loop_.get_executor());

@@ -125,7 +125,8 @@ std::string StatusMonitor::format_replication_metrics() const {
   add_family("fenceline_query_memory_limit_bytes", "The limit of fenceline_query_memory_bytes")
       .Add({}, static_cast<double>(get_memory_budget()));
   if (const std::optional<Duration> lag = replication_.get_backup_lag()) {
-    add_family("fenceline_backup_lag_seconds", "Time since the backup had every acknowledged commit")
+    add_family("fenceline_backup_lag_seconds",
+               "Time since the backup had every acknowledged commit")
         .Add({}, std::chrono::duration<double>(*lag).count());
   }
   auto& lags = add_family("fenceline_follower_lag_commits", "Commits that a follower is behind");

@@ -31,7 +31,9 @@ int run_benchmark(std::string_view command, std::uint32_t table_count) {
   const TimePoint start_time = Clock::now();
   if (command == "reincarnate") {
     bucket.before_request = delay_request;
-    run_to_completion(reincarnate_database(bucket, bucket, {.max_verified_size = 200'000})).value();
+    run_to_completion(
+        reincarnate_database(bucket, bucket, {.recovery = {.max_verified_size = 200'000}}))
+        .value();
   } else if (!run_to_completion(verify_database(bucket, bucket, {})).value().problems.empty()) {
     return 1;
   }

@@ -2,8 +2,8 @@
 
 import signal
 
-import pytest
 from support.backup import Backup, parse_report
+from support.runbooks import read_blocks, run_shell_block
 from support.server import fetch_metrics
 from support.store_emulator import BUCKET
 from support.waiting import wait_until
@@ -121,3 +121,24 @@ def test_continues_after_the_source_has_truncated_its_log_and_collected(start_cl
     assert backup.list_keys("objects/") == source.list_keys("objects/")
     with backup.connect() as reader:
         assert reader.execute(SUM_QUERY).fetchone() == (20000, 60000)
+
+
+def test_the_runbook_recovers_from_a_lost_region(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup, source = Backup(cluster), Backup(cluster, "database")
+    with cluster.connect() as writer:
+        lsn = create_lines(writer)
+        parse_report(backup.run_backup())
+        writer.execute("TRUNCATE lines")
+    cluster.send_signal("candidate-1")
+    for key in source.list_keys():
+        source.s3.delete_object(Bucket=BUCKET, Key=f"database/{key}")
+
+    section = ("backup.md", "Recover from a lost region")
+    promotion, final_checks = read_blocks(*section, "sh")
+    (query,) = read_blocks(*section, "sql")
+    assert parse_report(run_shell_block(backup, promotion))["lsn"] == lsn
+    with backup.connect("candidate") as connection:
+        assert connection.execute(query.replace(":promoted_lsn", str(lsn))).fetchone()[0] == lsn
+        assert connection.execute(SUM_QUERY).fetchone() == (20000, 20000)
+        assert parse_report(run_shell_block(backup, final_checks))["lsn"] == lsn

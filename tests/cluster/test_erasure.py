@@ -1,64 +1,70 @@
-"""The runbooks of docs/history.md. An erased value must leave the bucket and the caches."""
+"""The runbooks of docs/history.md. An erased value must leave the bucket, backup and caches."""
 
+import contextlib
+import ctypes
 import re
-import subprocess
 from pathlib import Path
 
 import pytest
 from psycopg import errors
+from support.backup import Backup, parse_report
 from support.programs import REFERENCE_BIN_DIRECTORY
-from support.store_emulator import BUCKET, create_s3_client
+from support.runbooks import read_blocks, run_shell_block
+from support.server import fetch_metrics
+from support.store_emulator import BUCKET
 from support.waiting import wait_until
 
-HISTORY_PAGE = Path(__file__).parents[2] / "docs" / "history.md"
-SECRET = b"erased@example.com"
+KEY_SECRET = "erased-login"
+INDEXED_SECRET = "erased@example.com"
+DROPPED_SECRET = "erased-former-address"
+SECRETS = {KEY_SECRET, INDEXED_SECRET, DROPPED_SECRET}
+MAX_FRAME_SIZE = 8 << 20
 
 
 def run_runbook(cluster, heading, *options):
     """Runs the SQL of one section, and returns its output."""
-    section = HISTORY_PAGE.read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
-    script = "".join(re.findall(r"```sql\n(.*?)```", section, re.DOTALL))
+    script = "".join(read_blocks("history.md", heading, "sql"))
     result = cluster.run_psql(script, "-v", "ON_ERROR_STOP=1", *options)
     assert result.returncode == 0, result.stderr
     return result.stdout
 
 
-def list_keys_with_secret(cluster):
-    client = create_s3_client(cluster.store_status["endpoint"])
-    keys = []
-    for key in cluster.store.list_keys():
-        try:
-            content = client.get_object(Bucket=BUCKET, Key=key)["Body"].read()
-        except client.exceptions.NoSuchKey:
-            continue
-        if key.endswith(".parquet"):
-            path = cluster.directory / "block.parquet"
-            path.write_bytes(content)
-            content += subprocess.check_output(
-                [
-                    REFERENCE_BIN_DIRECTORY / "duckdb",
-                    "-csv",
-                    "-init",
-                    "/dev/null",
-                    "-c",
-                    "SET autoinstall_known_extensions = false",
-                    "-c",
-                    f"FROM read_parquet('{path}')",
-                ]
-            )
-        if SECRET in content:
-            keys.append(key)
-    return keys
+def find_secrets(content):
+    """Also searches each Zstandard frame, in which blocks, manifests and indexes hold text."""
+    zstd = ctypes.CDLL(REFERENCE_BIN_DIRECTORY.parent / "lib/libzstd.so.1")
+    zstd.ZSTD_findFrameCompressedSize.restype = zstd.ZSTD_decompress.restype = ctypes.c_ssize_t
+    buffer = ctypes.create_string_buffer(MAX_FRAME_SIZE)
+    parts = [content]
+    for magic in re.finditer(re.escape(b"\x28\xb5\x2f\xfd"), content):
+        frame = content[magic.start() :]
+        frame_size = max(zstd.ZSTD_findFrameCompressedSize(frame, ctypes.c_size_t(len(frame))), 0)
+        size = zstd.ZSTD_decompress(
+            buffer, ctypes.c_size_t(MAX_FRAME_SIZE), frame, ctypes.c_size_t(frame_size)
+        )
+        parts.append(buffer[: max(size, 0)])
+    return {secret for secret in SECRETS for part in parts if secret.encode() in part}
 
 
-def has_cached_secret(cluster, name):
+def find_stored_secrets(store):
+    """Returns pairs of a secret and the suffix of a key."""
+    found = set()
+    for key in store.list_keys():
+        with contextlib.suppress(store.s3.exceptions.NoSuchKey):
+            body = store.s3.get_object(Bucket=BUCKET, Key=f"{store.prefix}/{key}")["Body"]
+            found |= {(secret, Path(key).suffix) for secret in find_secrets(body.read())}
+    return found
+
+
+def find_cached_secrets(cluster, name):
+    found = set()
     for path in (cluster.directory / name).rglob("*"):
-        try:
-            if path.is_file() and SECRET in path.read_bytes():
-                return True
-        except FileNotFoundError:
-            continue
-    return False
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            found |= find_secrets(path.read_bytes())
+    return found
+
+
+def count_erased_purges(cluster, name):
+    return fetch_metrics(cluster.http_urls[name]).get("fenceline_erased_purges")
 
 
 def test_the_runbook_undoes_a_wrong_job(start_cluster):
@@ -80,34 +86,75 @@ def test_the_runbook_undoes_a_wrong_job(start_cluster):
         assert writer.execute("SELECT sum(amount) FROM lines").fetchone() == (42,)
 
 
-@pytest.mark.emulator
-def test_the_runbook_erases_a_key_an_indexed_value_and_a_dropped_column(start_cluster):
+@pytest.mark.parametrize("follows", [True, False], ids=["following_backup", "stopped_backup"])
+def test_the_runbook_erases_a_key_an_indexed_value_and_a_dropped_column(start_cluster, follows):
     cluster = start_cluster("--retention=0s", "--history-retention=168h", replicas=2)
+    source, backup = Backup(cluster, "database"), Backup(cluster)
     replicas = ["replica-1", "replica-2"]
-    query = "SELECT * FROM customers WHERE email = 'z' || md5('7')"
-    with cluster.connect() as writer:
+    query = "SELECT login, email FROM customers WHERE email = 'z' || md5('7')"
+    with cluster.connect() as writer, contextlib.ExitStack() as stack:
         writer.execute(
             f"""CREATE TABLE customers (login text PRIMARY KEY, email text, former_email text);
             CREATE INDEX ON customers (email);
-            INSERT INTO customers SELECT 'z' || n, 'z' || md5(n::text), '{SECRET.decode()}'
+            INSERT INTO customers SELECT 'z' || n, 'z' || md5(n::text), '{DROPPED_SECRET}'
             FROM generate_series(1, 20000) n;
-            INSERT INTO customers VALUES ('{SECRET.decode()}', '{SECRET.decode()}');
-            ALTER TABLE customers DROP COLUMN former_email"""
+            INSERT INTO customers VALUES ('{KEY_SECRET}', '{INDEXED_SECRET}')"""
         )
         expected = writer.execute(query).fetchall()
-        wait_until(lambda: all(has_cached_secret(cluster, name) for name in replicas))
-        assert {Path(key).suffix for key in list_keys_with_secret(cluster)} >= {
-            ".parquet",
-            ".manifest",
-            ".table",
-        }
+        wait_until(lambda: all(find_cached_secrets(cluster, name) == SECRETS for name in replicas))
+        writer.execute("ALTER TABLE customers DROP COLUMN former_email")
+        parse_report(backup.run_backup())
+        if follows:
+            stack.enter_context(backup.start_backup("--follow"))
+        for store in (source, backup):
+            assert find_stored_secrets(store) >= {
+                *((secret, ".parquet") for secret in SECRETS),
+                *((KEY_SECRET, suffix) for suffix in (".manifest", ".table")),
+            }
         cluster.send_signal("replica-2")
         with pytest.raises(errors.ActiveSqlTransaction):
             writer.execute("SELECT 1; VACUUM (FULL, ANALYZE) customers")
         run_runbook(cluster, "Erase a value")
-        wait_until(lambda: not list_keys_with_secret(cluster))
+        wait_until(lambda: count_erased_purges(cluster, "replica-1"))
         cluster.start_node("replica-2")
-        wait_until(lambda: not any(has_cached_secret(cluster, name) for name in replicas))
+        wait_until(lambda: count_erased_purges(cluster, "replica-2"))
+        wait_until(lambda: not any(find_cached_secrets(cluster, name) for name in cluster.dsns))
+        assert not find_stored_secrets(source)
+        if follows:
+            wait_until(lambda: not find_stored_secrets(backup))
+        else:
+            run_shell_block(backup, *read_blocks("history.md", "Erase a value", "sh"))
+            assert not find_stored_secrets(backup)
         assert writer.execute("SELECT count(*) FROM customers").fetchone() == (20000,)
         assert writer.execute(query).fetchall() == expected != []
     cluster.wait_for_collection()
+    parse_report(backup.run_offline_command("verify"))
+
+
+@pytest.mark.emulator
+def test_a_server_counts_a_purge_only_once_its_objects_are_deleted(start_cluster):
+    cluster = start_cluster("--retention=0s", "--history-retention=168h", replicas=0)
+    with cluster.connect() as writer:
+        for name in ("second", "first"):
+            writer.execute(f"CREATE TABLE {name} (id integer); INSERT INTO {name} VALUES (1)")
+        block_key = max(key for key in cluster.store.list_keys() if key.endswith(".parquet"))
+        refusal = cluster.store.add_fault("fail_delete_key", key=block_key)
+        writer.execute("DROP TABLE first, second")
+        for name in ("first", "second"):
+            writer.execute(f"ALTER TABLE {name} PURGE HISTORY")
+    assert wait_until(lambda: count_erased_purges(cluster, "candidate-1")) == 1
+    cluster.store.remove_fault(refusal)
+    wait_until(lambda: count_erased_purges(cluster, "candidate-1") == 2)
+    assert block_key not in cluster.store.list_keys()
+
+
+def test_the_purge_of_a_partition_names_its_table(cluster):
+    with cluster.connect() as writer:
+        writer.execute(
+            """CREATE TABLE lines (month integer) PARTITION BY LIST (month);
+            CREATE TABLE lines_1 PARTITION OF lines FOR VALUES IN (1);
+            CREATE TABLE february PARTITION OF lines FOR VALUES IN (2)"""
+        )
+        for name in ("lines_1", "IF EXISTS february"):
+            with pytest.raises(errors.WrongObjectType, match='that of table "lines"'):
+                writer.execute(f"ALTER TABLE {name} PURGE HISTORY")

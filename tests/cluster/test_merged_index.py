@@ -250,18 +250,7 @@ def test_first_merge_keeps_no_key_that_vacuum_full_has_erased(start_cluster):
 
 
 @pytest.mark.parametrize(
-    "change",
-    [
-        "SELECT 1",
-        pytest.param(
-            "UPDATE lines SET invoice = md5(invoice) WHERE month = 0",
-            marks=pytest.mark.xfail(
-                reason="V132: a replaced source is not detected",
-                raises=pytest.fail.Exception,
-                strict=True,
-            ),
-        ),
-    ],
+    "change", ["SELECT 1", "UPDATE lines SET invoice = md5(invoice) WHERE month = 0"]
 )
 def test_purge_of_a_detached_partition_leaves_no_merged_entry(start_cluster, change):
     cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, "--history-retention=1h", replicas=0)
@@ -273,9 +262,7 @@ def test_purge_of_a_detached_partition_leaves_no_merged_entry(start_cluster, cha
         connection.execute(change)
         connection.execute("ALTER TABLE lines DETACH PARTITION p0")
         connection.execute("DROP TABLE p0")
-        with pytest.raises(psycopg.errors.DependentObjectsStillExist, match="VACUUM FULL"):
-            connection.execute("ALTER TABLE p0 PURGE HISTORY")
-        connection.execute("VACUUM FULL lines")
         connection.execute("ALTER TABLE p0 PURGE HISTORY")
+        assert find_lines(connection, 6, 2) == [(6, 2)]
     cluster.wait_for_collection()
     assert [key for key in cluster.store.list_keys() if key.startswith(merge_prefix)] == []

@@ -60,10 +60,9 @@ def test_the_copy_is_promoted_at_a_position_that_existed_after_each_write(
             positions = [None, lsn]
             if not is_first_copy:
                 positions = [parse_report(backup.run_backup())["lsn"]]
-                for note_id in (2 * index, 2 * index + 1):
-                    lsn = commit(writer, f"INSERT INTO notes VALUES ({note_id})")
+                lsn = commit(writer, f"INSERT INTO notes VALUES ({index})")
                 positions.append(lsn)
-                row_counts[lsn] = 2 * index + 2
+                row_counts[lsn] = index + 1
             outcomes.append((backup, positions))
             if not kill_after_write(backup, target.admin, index):
                 break

@@ -1126,7 +1126,9 @@ def test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged(
     wait_for_exit(database.primary, "no longer has")
 
 
-def test_copy_from_the_mutable_objects_to_the_blocks_is_accepted_although_checkpoints_pass(start_database):
+def test_copy_from_the_mutable_objects_to_the_blocks_is_accepted_although_checkpoints_pass(
+    start_database,
+):
     database = start_database("--checkpoint-interval=4")
     note_ids = itertools.count()
     wait_until(lambda: "checkpoint" in database.deployment.list_keys())

@@ -20,7 +20,8 @@ const HistoryChecker::ObjectSet& HistoryChecker::get_tree(const ObjectReference&
   return tree;
 }
 
-HistoryChecker::ObjectSet HistoryChecker::list_readable_objects(const HistoryState& history, Lsn first_lsn, Lsn last_lsn) {
+HistoryChecker::ObjectSet HistoryChecker::list_readable_objects(const HistoryState& history,
+                                                                Lsn first_lsn, Lsn last_lsn) {
   ObjectSet objects;
   for (Lsn lsn = first_lsn; lsn <= last_lsn; lsn = lsn.get_next()) {
     for (const auto& [id, entry] : get_tables(lsn)) {

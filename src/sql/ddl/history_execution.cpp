@@ -119,6 +119,13 @@ Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
   StatementContext& context = environment.context;
   if (!context.authorization->is_superuser)
     co_return make_error(ErrorCode::kInsufficientPrivilege, "must be superuser to purge history");
+  CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, statement.name));
+  if (parent) {
+    co_return make_error(ErrorCode::kWrongObjectType,
+                         "\"{}\" is a partition, whose history is that of table \"{}\"; purge the "
+                         "history of that table",
+                         statement.name.name, parent->name);
+  }
   std::vector<QualifiedName> names;
   for (const std::string& schema : statement.name.schema.empty()
                                        ? get_search_schemas(context)

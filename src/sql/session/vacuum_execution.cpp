@@ -1,5 +1,6 @@
 #include "sql/session/vacuum_execution.h"
 
+#include "maintenance/merged_segment_drop.h"
 #include "sql/ddl/ddl_execution.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
@@ -58,16 +59,6 @@ Task<Status> rewrite_next_partition(std::optional<EncodedKey>& next_bound, Trans
   next_bound = std::string(get_bound(index)) + '\0';
   TableEditor editor(transaction, table);
   co_return co_await editor.rewrite_partition(index);
-}
-
-/// Their locators hold the keys of deleted rows. The index job merges the new segments again.
-Task<Status> drop_merged_segments(Transaction& transaction, const TableState& table) {
-  if (table.version->merged_segments.empty()) co_return Status();
-  TableVersion version = *table.version;
-  for (const MergedSegmentReference& merged : std::exchange(version.merged_segments, {}))
-    transaction.get_writer_services().sink.discard_object({merged.object, true});
-  transaction.update_table(table.entry, std::move(version), ChangeKind::kStorageLayout);
-  co_return Status();
 }
 
 }  // namespace

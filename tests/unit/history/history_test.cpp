@@ -3,6 +3,7 @@
 #include <random>
 
 #include "catalog/catalog_snapshot.h"
+#include "catalog/merged_segment.h"
 #include "common/concurrency.h"
 #include "history/history_segment.h"
 #include "history/history_step.h"
@@ -30,7 +31,10 @@ class HistoryLog : public testing::Test {
 
   /// Replaces the version of `table`, or drops it.
   void commit_change(TableId table, bool drops_table = false) {
-    const ObjectReference version{{{Epoch{1}, log_.next_slot}}, 9000, Checksum{random_()}};
+    commit_version(table, {{{Epoch{1}, log_.next_slot}}, 9000, Checksum{random_()}}, drops_table);
+  }
+
+  void commit_version(TableId table, const ObjectReference& version, bool drops_table = false) {
     TableChange change{table, log_.find_version(table)};
     if (!drops_table)
       change.new_entry = {table, {"public", fmt::format("lines_{}", table)}, {}, {}, version};
@@ -204,6 +208,26 @@ TEST_F(HistoryLog, releases_the_commits_after_a_lost_segment) {
   EXPECT_FALSE(run_to_completion(plan_release(make_reader(), false)));
   release_commits(true);
   EXPECT_EQ(released_version_count_, 3);
+}
+
+// Each purge could otherwise delete the root through which the other one reaches the children.
+TEST_F(HistoryLog, a_repeated_purge_lists_each_child_of_a_large_tree) {
+  MergedSegment tree{
+      .source_ids = {{}, {}}, .segment = {.hash_bit_count = 48}, .shard_bit_count = 8};
+  for (std::uint32_t counter = 0; counter < 256; ++counter)
+    tree.segment.shards.push_back({{{{Epoch{1}, 0}, counter, ObjectKind::kIndex}, 9000}});
+  for (int count = 0; count < 2; ++count) {
+    const StoredObject version = make_stored_object(
+        {{Epoch{1}, log_.next_slot}, 0, ObjectKind::kIndexSummary}, encode_merged_segment(tree));
+    store_.put_object(version);
+    commit_version(TableId{1}, version.reference);
+  }
+  commit_change(TableId{1}, true);
+  const std::vector<QualifiedName> names{{"public", "lines_1"}};
+  const HistoryStep first = run_to_completion(plan_purge(make_reader(), names)).value().step;
+  EXPECT_EQ(first.garbage.size(), 2);
+  apply_step(first);
+  EXPECT_EQ(run_to_completion(plan_purge(make_reader(), names)).value().step.garbage.size(), 258);
 }
 
 TEST_F(HistoryLog, rejects_a_segment_with_any_changed_byte) {

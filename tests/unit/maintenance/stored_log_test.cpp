@@ -44,7 +44,7 @@ TEST_F(StoredLogTest, refuses_copy_of_crashed_release_1) {
   ASSERT_EQ(problems.size(), 1);
   EXPECT_TRUE(problems[0].contains("a copy can lack commits"));
   const auto report =
-      run_to_completion(reincarnate_database(store_, store_, {.listing_delay = {}}));
+      run_to_completion(reincarnate_database(store_, store_, {.recovery = {.listing_delay = {}}}));
   ASSERT_FALSE(report);
   EXPECT_TRUE(report.error().message.starts_with(problems[0]));
 }
