@@ -4,6 +4,7 @@
 #include "backup/retained_roots.h"
 #include "common/concurrency.h"
 #include "history/object_marks.h"
+#include "maintenance/bulk_reader.h"
 #include "maintenance/stored_log.h"
 #include "replication/effect_executor.h"
 
@@ -64,17 +65,18 @@ Task<Status> sweep_backup(ObjectReader& source, ObjectStore& target, const LogSt
     return marks.mark_trees(std::move(objects));
   };
   CO_RETURN_IF_ERROR(co_await visit_retained_roots(target, state, nullptr, mark_roots));
-  CO_ASSIGN_OR_RETURN(auto listing, co_await target.list_objects(std::string(kObjectPrefix), "",
-                                                                 make_backup_request_options()));
-  std::erase_if(listing, [&](const ListedObject& listed) {
-    const std::optional<ObjectId> id = parse_object_key(listed.key);
-    return !id || !is_decided(state, *id) || marks.is_marked(*id);
+  BulkReader bulk_reader(target, target, {});
+  CO_ASSIGN_OR_RETURN(ObjectTable listing, co_await bulk_reader.list_objects());
+  std::vector<ObjectId> candidates;
+  listing.visit_entries([&](const ObjectId& id, const ObjectTable::Entry&) {
+    if (is_decided(state, id) && !marks.is_marked(id)) candidates.push_back(id);
   });
   DeleteEffect deletion;
   const auto start_probe = [&](std::size_t index) {
-    return append_if_absent(source, listing[index].key, deletion.keys);
+    return append_if_absent(source, format_object_key(candidates[index]), deletion.keys);
   };
-  CO_RETURN_IF_ERROR(co_await run_concurrently(listing.size(), kMaxConcurrentProbes, start_probe));
+  CO_RETURN_IF_ERROR(
+      co_await run_concurrently(candidates.size(), kMaxConcurrentProbes, start_probe));
   co_return co_await perform_deletion(target, std::move(deletion));
 }
 

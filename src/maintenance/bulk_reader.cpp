@@ -2,7 +2,6 @@
 
 #include <absl/numeric/int128.h>
 
-#include "block_storage/manifest.h"
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
 #include "maintenance/stored_log.h"
@@ -45,25 +44,12 @@ std::optional<std::string> find_middle_key(std::string_view first_key, std::stri
   return key;
 }
 
-Task<Result<BulkReader::DecodedObject>> read_and_decode(ObjectReader& reader,
-                                                        ObjectReference object) {
+Task<Result<std::vector<ObjectReference>>> read_and_decode(ObjectReader& reader,
+                                                           ObjectReference object) {
   CO_ASSIGN_OR_RETURN(
       const ObjectContent content,
       co_await reader.read_object(format_object_key(object.id), make_options(object.size)));
-  BulkReader::DecodedObject decoded;
-  const auto add_row_counts = [&](const Manifest& manifest) {
-    for (const ManifestBlock& stored : manifest.blocks) {
-      if (stored.block.sliced_files.empty()) {
-        decoded.row_counts.emplace_back(stored.block.object.id, stored.row_count);
-      } else if (const Result<Block> block = decompress_block(stored)) {
-        for (const RowGroup& group : block->row_groups)
-          decoded.row_counts.emplace_back(group.extent.object, group.row_count);
-      }
-    }
-  };
-  CO_ASSIGN_OR_RETURN(decoded.children,
-                      list_child_objects(object, content.bytes.get_view(), add_row_counts));
-  co_return decoded;
+  co_return list_child_objects(object, content.bytes.get_view());
 }
 
 }  // namespace
@@ -139,7 +125,7 @@ Task<> BulkReader::list_range(Listing& listing, std::string start_after, std::st
   if (--listing.range_count == 0) listing.completion.set();
 }
 
-Task<Result<BulkReader::DecodedObject>> BulkReader::read_object(ObjectReference object) {
+Task<Result<std::vector<ObjectReference>>> BulkReader::read_object(ObjectReference object) {
   const Interruption no_interruption;
   CO_ASSIGN_OR_RETURN(const auto permit,
                       co_await read_sizes_.acquire_permit(object.size, no_interruption));

@@ -26,12 +26,6 @@ class BulkReader {
   /// Enough for 3,500 requests/s at 50 ms each.
   static constexpr int kMaxConcurrency = 192;
 
-  struct DecodedObject {
-    std::vector<ObjectReference> children;
-    /// The rows in each child that is a block.
-    std::vector<std::pair<ObjectId, std::uint64_t>> row_counts;
-  };
-
   /// Uses `lister` only to list.
   BulkReader(ObjectReader& reader, ObjectWriter& lister, BulkReadOptions options);
 
@@ -41,7 +35,7 @@ class BulkReader {
   /// `get_listed_size` exceeds `max_size`.
   Task<Result<ObjectTable>> list_objects(std::uint64_t max_size = UINT64_MAX);
   /// Errors: those of the store, and of `list_child_objects`.
-  Task<Result<DecodedObject>> read_object(ObjectReference object);
+  Task<Result<std::vector<ObjectReference>>> read_object(ObjectReference object);
   /// Returns whether `key` exists with at least `size` bytes.
   Task<Result<bool>> check_existence(std::string key, std::uint64_t size = 0);
 

@@ -17,10 +17,8 @@ Task<Result<std::vector<ObjectWalk::Tree>>> ObjectWalk::check_trees(
   const auto start_visit = [&](std::size_t index) { return visit_object(roots[index]); };
   CO_RETURN_IF_ERROR(co_await branches_.run_branches(roots.size(), start_visit));
   std::vector<Tree> trees;
-  for (const ObjectReference& root : roots) {
-    trees.push_back({.intact_row_count = intact_row_counts_[root.id]});
-    add_damaged_objects(root.id, trees.back().damaged_objects);
-  }
+  for (const ObjectReference& root : roots)
+    add_damaged_objects(root.id, trees.emplace_back().damaged_objects);
   co_return trees;
 }
 
@@ -84,11 +82,11 @@ Task<Status> ObjectWalk::visit_object(ObjectReference object) {
 }
 
 /// Adds the error of a missing or damaged object to `errors_`, and returns no children for it.
-Task<Result<BulkReader::DecodedObject>> ObjectWalk::read_object(const ObjectReference& object) {
-  auto decoded = co_await reader_.read_object(object);
-  if (decoded || is_store_failure(decoded.error())) co_return decoded;
-  errors_.emplace(object.id, std::move(decoded.error()));
-  co_return BulkReader::DecodedObject();
+Task<Result<std::vector<ObjectReference>>> ObjectWalk::read_object(const ObjectReference& object) {
+  auto children = co_await reader_.read_object(object);
+  if (children || is_store_failure(children.error())) co_return children;
+  errors_.emplace(object.id, std::move(children.error()));
+  co_return std::vector<ObjectReference>();
 }
 
 Task<Status> ObjectWalk::check_data(const ObjectReference& object) {
@@ -105,11 +103,11 @@ Task<Status> ObjectWalk::check_data(const ObjectReference& object) {
 }
 
 Task<Status> ObjectWalk::check_parent(const ObjectReference& object) {
-  CO_ASSIGN_OR_RETURN(const BulkReader::DecodedObject decoded, co_await read_object(object));
+  CO_ASSIGN_OR_RETURN(const std::vector<ObjectReference> children, co_await read_object(object));
   const bool has_verified_children =
       options_.has_verified_children && options_.has_verified_children(object.id);
   std::vector<const ObjectReference*> pending_children;
-  for (const ObjectReference& child : decoded.children) {
+  for (const ObjectReference& child : children) {
     if (has_verified_children && !has_child_objects(child.id.kind))
       objects_.get_entry(child.id).is_verified = true;
     if (!visit_without_request(child)) pending_children.push_back(&child);
@@ -119,19 +117,11 @@ Task<Status> ObjectWalk::check_parent(const ObjectReference& object) {
   };
   CO_RETURN_IF_ERROR(co_await branches_.run_branches(pending_children.size(), start_visit));
 
-  std::uint64_t intact_row_count = 0;
-  for (const auto& [block, row_count] : decoded.row_counts)
-    intact_row_count += errors_.contains(block) ? 0 : row_count;
   std::set<ObjectId> damaged_objects;
-  for (const ObjectReference& child : decoded.children) {
-    if (has_child_objects(child.id.kind)) intact_row_count += intact_row_counts_[child.id];
-    add_damaged_objects(child.id, damaged_objects);
-  }
-  intact_row_counts_[object.id] = intact_row_count;
+  for (const ObjectReference& child : children) add_damaged_objects(child.id, damaged_objects);
   if (!damaged_objects.empty()) {
     damaged_descendants_[object.id] = std::move(damaged_objects);
-  } else if (options_.record_verified_children && !has_verified_children &&
-             !decoded.children.empty()) {
+  } else if (options_.record_verified_children && !has_verified_children && !children.empty()) {
     co_return options_.record_verified_children(object.id);
   }
   co_return Status();
@@ -145,13 +135,13 @@ Task<Status> ObjectWalk::mark_garbage(std::span<const ObjectReference> roots) {
 Task<Status> ObjectWalk::mark_garbage_tree(ObjectReference root) {
   objects_.get_entry(root.id).is_garbage = true;
   if (!has_child_objects(root.id.kind)) co_return Status();
-  const auto decoded = co_await reader_.read_object(root);
+  const auto children = co_await reader_.read_object(root);
   // No table needs garbage, and the children of a lost object are reported as orphans.
-  if (!decoded && (decoded.error().code == ErrorCode::kNotFound ||
-                   decoded.error().code == ErrorCode::kCorruptData))
+  if (!children && (children.error().code == ErrorCode::kNotFound ||
+                    children.error().code == ErrorCode::kCorruptData))
     co_return Status();
-  if (!decoded) co_return std::unexpected(decoded.error());
-  co_return co_await mark_garbage(decoded->children);
+  if (!children) co_return std::unexpected(children.error());
+  co_return co_await mark_garbage(*children);
 }
 
 }  // namespace fenceline

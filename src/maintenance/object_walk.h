@@ -36,7 +36,6 @@ class ObjectWalk {
   struct Tree {
     /// The missing and damaged ones, also if another root reaches them too.
     std::set<ObjectId> damaged_objects;
-    std::uint64_t intact_row_count = 0;
   };
 
   ObjectWalk(BulkReader& reader, ObjectTable& objects, WalkOptions options)
@@ -57,7 +56,7 @@ class ObjectWalk {
   Task<Status> visit_object(ObjectReference object);
   Task<Status> check_data(const ObjectReference& object);
   Task<Status> check_parent(const ObjectReference& object);
-  Task<Result<BulkReader::DecodedObject>> read_object(const ObjectReference& object);
+  Task<Result<std::vector<ObjectReference>>> read_object(const ObjectReference& object);
   Task<Status> mark_garbage_tree(ObjectReference root);
   void add_reference(const ObjectReference& object, ObjectTable::Entry& entry);
   bool visit_without_request(const ObjectReference& object);
@@ -73,7 +72,6 @@ class ObjectWalk {
   std::map<ObjectId, Error> errors_;
   /// Of each completely visited object that has any.
   absl::flat_hash_map<ObjectId, std::set<ObjectId>> damaged_descendants_;
-  absl::flat_hash_map<ObjectId, std::uint64_t> intact_row_counts_;
   /// A second parent of an object awaits its visit.
   absl::flat_hash_map<ObjectId, AsyncValue<Status>> running_visits_;
 };

@@ -44,7 +44,6 @@ class Verifier {
     }
     CO_ASSIGN_OR_RETURN(const auto trees, co_await walk_.check_trees(versions));
     for (const auto& [table, tree] : std::views::zip(state_.tables | std::views::keys, trees)) {
-      report.intact_row_counts[table] = tree.intact_row_count;
       for (const ObjectId& object : tree.damaged_objects) {
         if (add_problem(object) == ErrorCode::kUnsupportedFormatVersion) continue;
         report.damaged_tables.insert(table);

@@ -33,8 +33,6 @@ struct VerificationReport {
   std::set<TableId> lost_tables;
   /// Each missing or damaged object, with its table.
   std::map<ObjectId, TableId> damaged_objects;
-  /// The rows in the intact blocks of each table. Only `find_missing_objects` counts them.
-  std::map<TableId, std::uint64_t> intact_row_counts;
   /// The objects of which `find_missing_objects` checked only the size.
   std::size_t unverified_count = 0;
   /// The listed objects that the log has recorded as garbage.
