@@ -80,6 +80,21 @@ double estimate_fill_ratio(const TableDefinition& definition, std::span<const Co
   return compute_fill_ratio(stored_size, decoded_size, rows.size());
 }
 
+/// Returns the types of the first key column, and of the next ones before a date or a timestamp,
+/// which lookups restrict by ranges.
+std::vector<PhysicalType> list_counted_types(const TableDefinition& definition,
+                                             std::span<const ColumnVector> columns) {
+  std::vector<PhysicalType> types;
+  for (const ColumnId id : definition.primary_key) {
+    const TypeId type = definition.get_column(id).type.id;
+    if (!types.empty() &&
+        (type == TypeId::kDate || type == TypeId::kTimestamp || type == TypeId::kTimestampTz))
+      break;
+    types.push_back(columns[definition.get_column_index(id)].physical_type);
+  }
+  return types;
+}
+
 void add_summary(std::vector<ColumnSummary>& summaries, ColumnId id, const ColumnVector& column,
                  RowList rows) {
   ColumnSummary summary{id};
@@ -180,13 +195,13 @@ EncodedBlock encode_rows(const TableDefinition& definition, const SortedRows& ro
   Block block{.row_groups = std::move(file.row_groups),
               .decoded_size = get_decoded_size(rows.columns, block_rows)};
   for (const ColumnDefinition& column : definition.columns) block.column_ids.push_back(column.id);
+  const std::vector<PhysicalType> counted_types = list_counted_types(definition, rows.columns);
   for (const auto& [row_group, group_rows] : std::views::zip(block.row_groups, row_groups)) {
     row_group.first_key = rows.keys.get_bytes(group_rows.front());
     row_group.last_key = rows.keys.get_bytes(group_rows.back());
     if (definition.primary_key.empty()) continue;
-    row_group.key_counts = encode_key_counts(
-        rows.columns[definition.get_column_index(definition.primary_key.front())].physical_type,
-        rows.keys, group_rows, row_group.extent.size / kKeyCountsSizeDivisor);
+    row_group.key_counts = encode_key_counts(counted_types, rows.keys, group_rows,
+                                             row_group.extent.size / kKeyCountsSizeDivisor);
   }
   for (const ColumnId id : list_summarized_columns(definition))
     add_summary(block.summaries, id, rows.columns[definition.get_column_index(id)], block_rows);

@@ -30,7 +30,7 @@ std::string encode_rows(PhysicalType type, const RowCounts& counts,
   }
   std::vector<std::uint32_t> rows(keys.size());
   std::ranges::iota(rows, 0);
-  return encode_key_counts(type, keys, rows, max_size);
+  return encode_key_counts({&type, 1}, keys, rows, max_size);
 }
 
 RowCounts make_sequence(std::int64_t value_count, std::int64_t stride, std::size_t row_count) {
@@ -68,6 +68,47 @@ TEST(KeyCountsTest, never_undercounts_and_rarely_counts_an_absent_value) {
     ASSERT_GE(find_key_count(truncated, make_value_range(value)).value_or(row_count), row_count);
   }
   EXPECT_LT(false_positive_count, absent_count / 400);
+}
+
+TEST(KeyCountsTest, counts_the_accounts_of_tenants) {
+  std::size_t false_positive_count = 0;
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const std::array types = {static_cast<PhysicalType>(1 + seed % 4),
+                              static_cast<PhysicalType>(1 + seed / 4 % 4), PhysicalType::kInteger};
+    const auto generate_prefix = [&](std::int64_t parity) {
+      const auto tenant = static_cast<std::int64_t>(random() % 3);
+      return encode_number(types[0], tenant) +
+             encode_number(types[1], static_cast<std::int64_t>(random() % 1000) * 2 + parity);
+    };
+    RowCounts counts;
+    for (std::uint64_t count = 1 + random() % 60; count > 0; --count)
+      counts[generate_prefix(0)] += 2 + random() % 9;
+    ColumnVector keys(PhysicalType::kBytes);
+    for (const auto& [prefix, row_count] : counts) {
+      for (std::size_t row = 0; row < row_count; ++row)
+        keys.append_bytes(prefix + encode_key_value(static_cast<std::int64_t>(row / 8)));
+    }
+    std::vector<std::uint32_t> rows(keys.size());
+    std::ranges::iota(rows, 0);
+    const std::string encoded = encode_key_counts(types, keys, rows, 1 << 20);
+    const std::string truncated = encoded.substr(0, random() % encoded.size());
+    for (const auto& [prefix, row_count] : counts) {
+      ASSERT_GE(find_key_count(encoded, make_value_range(prefix)), row_count);
+      ASSERT_GE(find_key_count(truncated, make_value_range(prefix)).value_or(row_count), row_count);
+      const EncodedKey longer = prefix + encode_key_value(std::int64_t{0});
+      ASSERT_GE(find_key_count(encoded, make_value_range(longer)), std::min(row_count, 8UZ));
+      false_positive_count +=
+          find_key_count(encoded, make_value_range(generate_prefix(1))) == 0 ? 0 : 1;
+    }
+    std::size_t total_count = 0;
+    for (std::int64_t tenant = 0; tenant < 3; ++tenant)
+      total_count +=
+          find_key_count(encoded, make_value_range(encode_number(types[0], tenant))).value();
+    ASSERT_GE(total_count, rows.size());
+  }
+  EXPECT_LT(false_positive_count, 40);  // Of about 12,000.
 }
 
 TEST(KeyCountsTest, counts_dense_integers_exactly_in_about_a_byte_each) {
