@@ -87,8 +87,9 @@ Task<Status> read_stored_range(LocalReader& local_reader, const ReadList& reads)
   const ByteRange range{first.offset, get_end(reads.back()->extent) - first.offset};
   MemoryReservation memory("a scan");
   CO_RETURN_IF_ERROR(memory.resize(range.length));
-  CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await local_reader.read_unverified_range(
-                                                   first.object, range, RequestClass::kScan));
+  CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
+                      co_await local_reader.read_unverified_range(
+                          first.object, range, RequestClass::kScan, reads.front()->table));
   byte_count.Increment(static_cast<double>(bytes.size()));
   for (ChunkRead* read : reads) {
     SharedBytes part = bytes.slice(read->extent.offset - range.offset, read->extent.size);
@@ -135,6 +136,7 @@ void encode_chunk_source(const ChunkRead& read, proto::ChunkSource& source) {
     source.add_column_types(column.type);
   }
   source.set_row_count(read.row_count);
+  source.set_table_id(read.table.value);
 }
 
 Result<ChunkRead> decode_chunk_source(const proto::ChunkSource& source) {
@@ -152,6 +154,7 @@ Result<ChunkRead> decode_chunk_source(const proto::ChunkSource& source) {
        std::views::zip(source.column_positions(), source.column_types()))
     read.columns.push_back({position, type});
   read.row_count = source.row_count();
+  read.table = TableId{source.table_id()};
   return read;
 }
 

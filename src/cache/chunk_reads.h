@@ -29,6 +29,8 @@ struct ChunkRead {
   /// One for each chunk.
   FileColumns columns;
   std::uint32_t row_count = 0;
+  /// See `Placement::table`.
+  TableId table;
   /// Nothing if this server is the owner.
   std::optional<MemberId> owner;
   /// The encoded pages. Each function below skips the reads that have a result.

@@ -22,6 +22,9 @@ constexpr std::uint64_t kMaxEntryCount = 1 << 26;
 constexpr std::uint64_t kSmallEntrySize = 8 << 10;
 /// A derived value replaces an extent of at least this many times its size.
 constexpr std::uint64_t kMinDerivedSizeRatio = 4;
+/// An extent from which this many values were recently derived, such as the pages of one large
+/// account, is cached itself.
+constexpr std::uint64_t kMaxDerivedValueCount = 4;
 
 /// Includes the object and the range, because checksums may collide.
 std::uint64_t compute_key(const Extent& extent) {
@@ -206,7 +209,11 @@ void DiskCache::write_derived(const Extent& source, std::string_view parameter,
   if (!source_history_ || has_unused_space(source.size) || index_.find_entry(key)) return;
   const std::string entry = encode_derived_entry(source, parameter, value);
   if (entry.empty() || entry.size() > source.size / kMinDerivedSizeRatio) return;
-  source_history_->record_miss(source_key, source.size);
+  // The history counts in unary: it has `source_key + n` after more than n values.
+  std::uint64_t value_count = 0;
+  while (source_history_->record_miss(source_key + value_count, source.size)) {
+    if (++value_count == kMaxDerivedValueCount) return;
+  }
   if (const std::optional<DiskLocation> location = index_.find_entry(source_key))
     index_.set_entry(source_key, {location->segment_id, location->offset, 0});
   if (!append_entry(key, entry, 0)) evict_segment();
@@ -236,6 +243,7 @@ bool DiskCache::has_unused_space(std::size_t size) const {
 
 bool DiskCache::is_admitted(std::uint64_t key, std::size_t size) {
   return has_unused_space(size) || !miss_history_ ||
+         source_history_->contains(key + kMaxDerivedValueCount - 1) ||
          (!source_history_->contains(key) && miss_history_->record_miss(key, size));
 }
 

@@ -53,16 +53,17 @@ bool LocalReader::has_on_disk(const Extent& extent) const {
   return disk_ && disk_->contains(extent);
 }
 
-Task<Result<SharedBytes>> LocalReader::read_extent(Extent extent, RequestOptions options) {
+Task<Result<SharedBytes>> LocalReader::read_extent(Extent extent, RequestOptions options,
+                                                   TableId table) {
   if (std::optional<SharedBytes> bytes = find_extent(extent)) co_return *std::move(bytes);
-  const SharedReads::StartRead start_read =
-      std::bind_front(&LocalReader::read_from_disk_or_store, this, extent, options.request_class);
+  const SharedReads::StartRead start_read = std::bind_front(
+      &LocalReader::read_from_disk_or_store, this, extent, options.request_class, table);
   co_return co_await reads_.join_read(extent, options, start_read);
 }
 
 Task<Result<SharedBytes>> LocalReader::read_uncached(Extent extent, RequestClass request_class) {
   if (std::optional<SharedBytes> bytes = find_in_memory(extent)) co_return *std::move(bytes);
-  co_return co_await read_from_store(extent, request_class);
+  co_return co_await read_from_store(extent, request_class, {});
 }
 
 std::optional<SharedBytes> LocalReader::read_cached(const Extent& extent) {
@@ -75,12 +76,13 @@ std::optional<SharedBytes> LocalReader::read_cached(const Extent& extent) {
 }
 
 Task<Result<SharedBytes>> LocalReader::read_unverified_range(ObjectId object, ByteRange range,
-                                                             RequestClass request_class) {
+                                                             RequestClass request_class,
+                                                             TableId table) {
   static auto& read_count = get_cache_read_counter("store");
   read_count.Increment();
   const Duration transfer_time = get_max_transfer_time(range.length);
-  return store_.read_range(format_object_key(object), range,
-                           {request_class, make_deadline(kStoreTimeout + transfer_time)});
+  return store_.read_range(object, range,
+                           {request_class, make_deadline(kStoreTimeout + transfer_time)}, table);
 }
 
 Task<std::optional<SharedBytes>> LocalReader::read_derived(PieceId id) {
@@ -141,7 +143,8 @@ void LocalReader::record_disk_read(const Extent& extent, const SharedBytes& byte
 }
 
 Task<Result<SharedBytes>> LocalReader::read_from_disk_or_store(Extent extent,
-                                                               RequestClass request_class) {
+                                                               RequestClass request_class,
+                                                               TableId table) {
   // Another read of the extent may have ended between the caller's miss and this read's start.
   std::optional<SharedBytes> bytes = find_in_memory(extent);
   if (bytes) co_return *std::move(bytes);
@@ -152,14 +155,15 @@ Task<Result<SharedBytes>> LocalReader::read_from_disk_or_store(Extent extent,
   }
   if (staged_source_) bytes = co_await staged_source_(extent, request_class);
   if (!bytes) {
-    CO_ASSIGN_OR_RETURN(bytes, co_await read_from_store(extent, request_class));
+    CO_ASSIGN_OR_RETURN(bytes, co_await read_from_store(extent, request_class, table));
   }
   if (disk_) disk_->start_write(extent, *bytes);
   memory_.insert_bytes(extent, *bytes, false);
   co_return *std::move(bytes);
 }
 
-Task<Result<SharedBytes>> LocalReader::read_from_store(Extent extent, RequestClass request_class) {
+Task<Result<SharedBytes>> LocalReader::read_from_store(Extent extent, RequestClass request_class,
+                                                       TableId table) {
   static auto& read_count = get_cache_read_counter("store");
   const RequestOptions options{request_class, make_transfer_deadline(kStoreTimeout, extent.size)};
   const ByteRange range{extent.offset, extent.size};
@@ -169,7 +173,7 @@ Task<Result<SharedBytes>> LocalReader::read_from_store(Extent extent, RequestCla
     const bool is_timed = !is_background(request_class);
     const TimePoint start_time = is_timed ? record_read_start(store_stalls_) : TimePoint();
     Result<SharedBytes> result =
-        co_await store_.read_range(format_object_key(extent.object), range, options);
+        co_await store_.read_coalesced(extent.object, range, options, table);
     if (is_timed) record_read_end(store_stalls_, start_time, classify_store_read(result));
     CO_ASSIGN_OR_RETURN(SharedBytes bytes, std::move(result));
     const Status status = verify_extent(extent, bytes.get_view());

@@ -12,6 +12,7 @@
 #include "cache/pinned_objects.h"
 #include "cache/routing_policy.h"
 #include "cache/shared_reads.h"
+#include "cache/store_reads.h"
 
 namespace fenceline {
 
@@ -39,15 +40,16 @@ class LocalReader {
   /// Has rare false positives.
   bool has_on_disk(const Extent& extent) const;
 
-  /// Caches what it reads from the store. Concurrent misses share one request.
-  Task<Result<SharedBytes>> read_extent(Extent extent, RequestOptions options);
+  /// Caches what it reads from the store. Concurrent misses share one request, which counts for
+  /// `table`.
+  Task<Result<SharedBytes>> read_extent(Extent extent, RequestOptions options, TableId table = {});
   /// Reads from memory or from the store, and caches nothing.
   Task<Result<SharedBytes>> read_uncached(Extent extent, RequestClass request_class);
   /// Reads from this server's tiers only, and caches nothing. Blocks on the disk.
   std::optional<SharedBytes> read_cached(const Extent& extent);
   /// Reads from the store, and caches nothing. The caller verifies the extents in `range`.
   Task<Result<SharedBytes>> read_unverified_range(ObjectId object, ByteRange range,
-                                                  RequestClass request_class);
+                                                  RequestClass request_class, TableId table = {});
   /// Returns nothing unless the derived piece `id` is resident.
   Task<std::optional<SharedBytes>> read_derived(PieceId id);
   /// Returns unverified bytes. See PieceReader.
@@ -55,6 +57,7 @@ class LocalReader {
 
   /// Whether statements' reads of the disk or of the store are slow, fail or do not end.
   bool is_stalled() const;
+  TableRequestCounts take_request_counts() { return store_.take_request_counts(); }
 
   /// Returns null without a disk tier.
   DiskTier* get_disk() { return disk_.get(); }
@@ -68,10 +71,12 @@ class LocalReader {
   Task<std::optional<SharedBytes>> time_disk_read(Task<std::optional<SharedBytes>> read);
   std::optional<SharedBytes> find_in_memory(const Extent& extent);
   void record_disk_read(const Extent& extent, const SharedBytes& bytes);
-  Task<Result<SharedBytes>> read_from_disk_or_store(Extent extent, RequestClass request_class);
-  Task<Result<SharedBytes>> read_from_store(Extent extent, RequestClass request_class);
+  Task<Result<SharedBytes>> read_from_disk_or_store(Extent extent, RequestClass request_class,
+                                                    TableId table);
+  Task<Result<SharedBytes>> read_from_store(Extent extent, RequestClass request_class,
+                                            TableId table);
 
-  ObjectReader& store_;
+  StoreReads store_;
   MemoryTier& memory_;
   PinnedObjects& pinned_objects_;
   /// Null without a disk tier.

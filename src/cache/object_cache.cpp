@@ -26,10 +26,10 @@ bool ObjectCache::should_ask_owner(const Extent& extent, const Placement& placem
 }
 
 Task<Result<SharedBytes>> ObjectCache::read_local_extent(const Extent& extent,
-                                                         RequestOptions options) {
+                                                         RequestOptions options, TableId table) {
   if (extent.size > kMaxLookupExtentSize && options.request_class == RequestClass::kLookup)
     options.request_class = RequestClass::kScan;
-  return local_reader_.read_extent(extent, options);
+  return local_reader_.read_extent(extent, options, table);
 }
 
 /// Keeps no copy of an owner's bytes: the caller caches what it decodes from them.

@@ -34,7 +34,8 @@ class ObjectCache {
   /// The parts of `read_extent`, for a reader that asks the owner in another way.
   bool should_ask_owner(const Extent& extent, const Placement& placement);
   SharedReads& get_peer_reads() { return peer_reads_; }
-  Task<Result<SharedBytes>> read_local_extent(const Extent& extent, RequestOptions options);
+  Task<Result<SharedBytes>> read_local_extent(const Extent& extent, RequestOptions options,
+                                              TableId table = {});
 
   /// The handler of PeerRequestKind::kExtent. Asks no peer.
   Task<Result<SharedBytes>> answer_extent_request(std::string body, RequestOptions options);

@@ -19,6 +19,8 @@ struct Placement {
   MemberIds owners;
   /// The number of leading `owners` that hold the data. A reader uses the nearest of them.
   std::size_t copy_count = 1;
+  /// The table for which the misses of rows are counted.
+  TableId table;
 
   friend bool operator==(const Placement&, const Placement&) = default;
 };

@@ -61,7 +61,8 @@ std::size_t TablePlan::count_copies(const ResidencyTarget& target, ColumnMask co
 Placement TablePlan::make_placement(TableId table, std::size_t range_index,
                                     std::size_t copy_count) const {
   const OwnedRange& range = ranges[range_index];
-  return {table.value + range.lower_hash, range.owners, std::max<std::size_t>(copy_count, 1)};
+  return {table.value + range.lower_hash, range.owners, std::max<std::size_t>(copy_count, 1),
+          table};
 }
 
 std::shared_ptr<const TablePlan> ResidencyPlan::get_table_plan(TableId table) const {

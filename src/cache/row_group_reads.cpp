@@ -35,6 +35,7 @@ Task<Result<RowGroupPages>> read_row_group_pages(ObjectCache& cache, ChunkRead r
   if (pages) co_return *std::move(pages);
   std::optional<SharedBytes> bytes = local_reader.find_extent(read.extent);
   if (!bytes && cache.should_ask_owner(read.extent, placement)) {
+    read.table = placement.table;
     proto::ChunkSource source;
     encode_chunk_source(read, source);
     const PeerRequest request{PeerRequestKind::kRowGroup, options.request_class,
@@ -48,7 +49,8 @@ Task<Result<RowGroupPages>> read_row_group_pages(ObjectCache& cache, ChunkRead r
     if (pages) co_return *std::move(pages);
   }
   if (!bytes) {
-    CO_ASSIGN_OR_RETURN(bytes, co_await cache.read_local_extent(read.extent, options));
+    CO_ASSIGN_OR_RETURN(bytes,
+                        co_await cache.read_local_extent(read.extent, options, placement.table));
   }
   co_return read.select_chunks(*std::move(bytes));
 }
@@ -63,7 +65,8 @@ Task<Result<SharedBytes>> answer_row_group_request(LocalReader& local_reader, st
     co_return make_error(ErrorCode::kCorruptData, "the row group request repeats its chunks");
   std::optional<RowGroupPages> group = co_await read_resident_pages(local_reader, read);
   if (!group) {
-    CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await local_reader.read_extent(read.extent, options));
+    CO_ASSIGN_OR_RETURN(SharedBytes bytes,
+                        co_await local_reader.read_extent(read.extent, options, read.table));
     group = read.select_chunks(std::move(bytes));
   }
   co_return encode_pages(group->pages);

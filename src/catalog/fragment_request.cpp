@@ -131,6 +131,7 @@ std::string encode_fragment_request(const FragmentRequest& request) {
   append_varint(output, request.inputs.size());
   for (const ManifestEntry& entry : request.inputs) append_input(output, entry);
   append_big_endian(output, request.placement.hash);
+  append_varint(output, request.placement.table.value);
   append_varint(output, request.placement.owners.size());
   for (const MemberId owner : request.placement.owners) append_big_endian(output, owner.value);
   append_varint(output, request.shared_limit);
@@ -143,6 +144,7 @@ Result<FragmentRequest> decode_fragment_request(std::string_view bytes) {
   FragmentRequest request{input.read_sized_bytes()};
   read_list(input, request.inputs, read_input);
   request.placement.hash = input.read_big_endian();
+  request.placement.table = TableId{input.read_varint()};
   read_list(input, request.placement.owners,
             [](RecordReader& fields) { return MemberId{fields.read_big_endian()}; });
   request.shared_limit = input.read_varint();

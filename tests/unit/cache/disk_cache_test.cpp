@@ -88,16 +88,33 @@ TEST_F(DiskCacheTest, derived_values_replace_their_extents) {
   const StoredObject cached = make_test_object(0);
   const StoredObject uncached = make_test_object(5000);
   ASSERT_TRUE(read_object(cached));
-  for (int key = 0; key < 10'000; ++key) {
+  for (int key = 0; key < 3; ++key) {
     for (const StoredObject& object : {cached, uncached}) {
       if (!read_object(object)) write_object(object);
       cache_->write_derived(object.reference.get_extent(), std::to_string(key), "rows");
     }
   }
+  EXPECT_EQ(cache_->read_derived(cached.reference.get_extent(), "2"), "rows");
+  for (std::uint32_t index = 10'000; index < 30'000; ++index)
+    cache_->write_derived(make_test_object(index).reference.get_extent(), "key", "rows");
   EXPECT_FALSE(read_object(cached));
   EXPECT_FALSE(read_object(uncached));
-  EXPECT_EQ(cache_->read_derived(cached.reference.get_extent(), "5000"), "rows");
   EXPECT_LE(measure_directory(), kCapacity);
+}
+
+TEST_F(DiskCacheTest, admits_an_extent_from_which_many_values_are_derived) {
+  open_cache();
+  write_objects(0, 2000);
+  const StoredObject object = make_test_object(5000);
+  int miss_count = 0;
+  for (int key = 0; key < 100; ++key) {
+    if (!read_object(object)) {
+      ++miss_count;
+      write_object(object);
+    }
+    cache_->write_derived(object.reference.get_extent(), std::to_string(key), "rows");
+  }
+  EXPECT_EQ(miss_count, 5);
 }
 
 RC_GTEST_FIXTURE_PROP(DiskCacheTest, recovers_from_any_damage_to_segment, ()) {

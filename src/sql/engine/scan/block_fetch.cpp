@@ -88,6 +88,7 @@ void BlockFetch::choose_owners() {
     if (read.result) continue;
     Placement placement = scan_.compute_placement(location);
     if (placement != last_placement) owner = scan_.get_cache().get_pool().find_owner(placement);
+    read.table = placement.table;
     last_placement = std::move(placement);
     read.owner = owner;
   }
