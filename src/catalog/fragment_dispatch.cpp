@@ -48,7 +48,7 @@ Task<Result<SharedBytes>> send_fragment(ObjectCache& cache, Placement placement,
 class FragmentDispatcher {
  public:
   FragmentDispatcher(CacheReader cache, const TableVersion& table, const RowQuery& query,
-                     std::size_t shared_limit)
+                     MatchLimit shared_limit)
       : cache_(cache),
         table_(table),
         query_(query),
@@ -87,7 +87,7 @@ class FragmentDispatcher {
     const auto fetch = [this](std::size_t index) { return fetch_results(requests_[index]); };
     for (std::size_t step = query_.limit.is_limited() ? 1 : inputs_.size(); !is_declined_;
          step *= 2) {
-      shared_limit_ > 0 ? request_leading_inputs() : request_inputs(step);
+      shared_limit_.is_limited() ? request_leading_inputs() : request_inputs(step);
       std::erase_if(requests_, [](const Request& request) { return request.inputs.empty(); });
       if (requests_.empty()) break;
       CO_RETURN_IF_ERROR(
@@ -97,7 +97,13 @@ class FragmentDispatcher {
     if (is_declined_) co_return std::nullopt;
     OwnerRows rows;
     rows.batches.reserve(inputs_.size());
-    for (Input& input : inputs_) {
+    const std::size_t read_count = inputs_.size() - omitted_count_;
+    if (omitted_count_ > 0) {
+      rows.first_unread_partition =
+          inputs_[shared_limit_.get_scan_index(read_count, inputs_.size())].source->partition_index;
+    }
+    for (Input& input :
+         std::span(inputs_).subspan(shared_limit_.is_backward ? omitted_count_ : 0, read_count)) {
       if (input.batches.empty()) continue;
       std::ranges::move(input.batches, std::back_inserter(rows.batches));
       if (rows.partitions.empty() || rows.partitions.back() != input.source->partition_index)
@@ -127,19 +133,32 @@ class FragmentDispatcher {
 
   /// Offers the next inputs of one key range to its owner, which reads those that the limit needs.
   void request_leading_inputs() {
+    // Key counts ignore filters, so from the third round on the owner is asked for ever more.
+    const std::size_t factor = 1UZ << 2 * (std::clamp(round_count_++, 1UZ, 8UZ) - 1);
     std::size_t row_count = 0;
+    std::size_t partition_row_count = 0;
+    std::optional<std::size_t> partition_index;
     const Input* first_missing = nullptr;
-    for (std::size_t step = 0; step < inputs_.size() && row_count < shared_limit_; ++step) {
-      Input& input = inputs_[query_.limit.get_scan_index(step, inputs_.size())];
+    for (omitted_count_ = inputs_.size(); omitted_count_ > 0; --omitted_count_) {
+      Input& input =
+          inputs_[shared_limit_.get_scan_index(inputs_.size() - omitted_count_, inputs_.size())];
+      if (partition_index != input.source->partition_index) {
+        if (row_count >= shared_limit_.count) break;
+        partition_index = input.source->partition_index;
+        partition_row_count = 0;
+      }
+      if (partition_row_count >= query_.limit.count) continue;
       if (first_missing != nullptr && first_missing->range_index != input.range_index) break;
       if (!input.has_result) {
         Request& request = request_input(input);
         if (!input.has_result && first_missing == nullptr) {
           first_missing = &input;
-          request.shared_limit = shared_limit_ - row_count;
+          request.shared_limit =
+              (std::max(shared_limit_.count, row_count + 1) - row_count) * factor;
         }
       }
       row_count += input.row_count;
+      partition_row_count += input.row_count;
     }
   }
 
@@ -266,12 +285,15 @@ class FragmentDispatcher {
   CacheReader cache_;
   const TableVersion& table_;
   const RowQuery& query_;
-  const std::size_t shared_limit_;
+  const MatchLimit shared_limit_;
   /// One plan divides the whole lookup, so that exactly one range returns each row group.
   std::shared_ptr<const TablePlan> plan_;
   ColumnList<ChunkType> types_;
   absl::InlinedVector<Input, 1> inputs_;
   std::vector<Request> requests_;
+  /// The inputs that the shared limit does not need.
+  std::size_t omitted_count_ = 0;
+  std::size_t round_count_ = 0;
   bool is_declined_ = false;
 };
 
@@ -281,7 +303,7 @@ Task<Result<std::optional<OwnerRows>>> read_from_owners(CacheReader cache,
                                                         const TableVersion& table,
                                                         const RowQuery& query,
                                                         std::span<const ManifestCandidate> sources,
-                                                        std::size_t shared_limit) {
+                                                        MatchLimit shared_limit) {
   FragmentDispatcher dispatcher(cache, table, query, shared_limit);
   if (!dispatcher.add_sources(sources)) co_return std::nullopt;
   co_return co_await dispatcher.fetch_batches();

@@ -24,16 +24,18 @@ struct OwnerRows {
   std::vector<RowBatch> batches;
   /// The indexes of the partitions of `batches`, without duplicates.
   absl::InlinedVector<std::size_t, 16> partitions;
+  /// The first one that the shared limit has omitted, in its direction.
+  std::optional<std::size_t> first_unread_partition;
 };
 
 /// Returns the rows of `query` in `sources`. Sends one message to the owner of each key range whose
-/// results are not in memory. Returns nothing if that would read too much. Unless `shared_limit`
-/// is 0, only that many leading rows of all sources, in the direction of the query's limit, are
-/// complete. The table has a primary key, and the caller's executor has one thread.
+/// results are not in memory. Returns nothing if that would read too much. Omits the partitions
+/// that follow those with `shared_limit.count` rows; a limit of the query has the same direction.
+/// The table has a primary key, and the caller's executor has one thread.
 Task<Result<std::optional<OwnerRows>>> read_from_owners(CacheReader cache,
                                                         const TableVersion& table,
                                                         const RowQuery& query,
                                                         std::span<const ManifestCandidate> sources,
-                                                        std::size_t shared_limit = 0);
+                                                        MatchLimit shared_limit = {});
 
 }  // namespace fenceline

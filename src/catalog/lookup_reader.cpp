@@ -7,6 +7,7 @@
 
 #include "block_storage/key_counts.h"
 #include "catalog/lookup_admission.h"
+#include "catalog/partition_order.h"
 #include "catalog/read_sampling.h"
 #include "common/time_slice.h"
 
@@ -55,13 +56,23 @@ EncodedKey encode_row_key(const RowBatch& batch, std::span<const std::size_t> po
 
 class LookupReader {
  public:
-  LookupReader(const TableScan& scan, MatchLimit limit,
-               std::span<const std::size_t> merge_positions, LookupUsage& usage, LookupRows& result)
+  LookupReader(TableScan& scan, MatchLimit limit, const LookupOrder& order, LookupUsage& usage,
+               LookupRows& result)
       : scan_(scan),
         limit_(limit),
-        merge_positions_(merge_positions),
+        required_row_count_(limit.count),
+        sort_position_(order.sort_position.value_or(0)),
         usage_(usage),
         result_(result) {
+    if (scan.get_partitions().size() > 1) merge_positions_ = order.merge_positions;
+    if (order.sort_position && limit.is_limited()) {
+      partition_order_ =
+          PartitionOrder::sort_partitions(scan.get_table(), scan.get_partitions(),
+                                          scan.get_columns()[sort_position_], limit.is_backward);
+      if (order.merge_positions.empty()) limit_.count = MatchLimit::kUnlimited;
+      if (!partition_order_) required_row_count_ = limit_.count;
+    }
+    scan.apply_limit(limit_);
     const std::span<const ColumnId> columns = scan.get_columns();
     for (const ColumnConstraint& constraint : scan.get_constraints().get_all()) {
       if (std::ranges::contains(scan.get_key_columns(), constraint.column)) continue;
@@ -75,21 +86,32 @@ class LookupReader {
   /// keep a round from reading more row groups than it needs.
   Task<Status> read_partitions() {
     bool uses_slices = scan_.prefers_slices(limit_.is_limited());
-    const std::size_t growth_factor = uses_key_counts() ? 4 : 2;
-    std::size_t step = limit_.is_limited() && !is_merging() ? 1 : kMaxRoundSize;
-    if (uses_slices && uses_key_counts()) step = 2;
-    std::span<const std::size_t> remaining = scan_.get_partitions();
+    const bool is_limited =
+        required_row_count_ != MatchLimit::kUnlimited && (!is_merging() || partition_order_);
+    const bool shares_limit = is_limited && uses_slices && scan_.has_countable_key();
+    const std::size_t growth_factor = shares_limit || uses_key_counts() ? 4 : 2;
+    std::size_t step = is_limited ? 1 : kMaxRoundSize;
+    if (shares_limit) step = 2;
+    // Grows while filters, or overlapping partitions, leave fewer rows than the owners count.
+    std::size_t limit_factor = 1;
+    std::span<const std::size_t> remaining =
+        partition_order_ ? partition_order_->get_partitions() : scan_.get_partitions();
     usage_.key_range_count += scan_.get_query().key_ranges.size();
     for (; !remaining.empty() && !is_finished();
          step = std::min(step * growth_factor, kMaxRoundSize)) {
-      const auto partitions = take_elements(remaining, step, limit_.is_backward);
+      const std::size_t final_count = count_final_rows(remaining.size());
+      if (final_count >= required_row_count_) break;
+      std::span<const std::size_t> offered = remaining;
+      const auto partitions = take_elements(offered, step, limit_.is_backward);
+      std::size_t read_count = partitions.size();
       usage_.partition_count += partitions.size();
       if (usage_.exceeds_limits()) break;
       if (admission_.is_required(partitions.size()))
         CO_RETURN_IF_ERROR(co_await wait_for_admission(partitions.size()));
       CO_RETURN_IF_ERROR(usage_.reserve_memory(partitions.size() * kPartitionMemorySize));
       if (uses_slices) {
-        const std::size_t shared_limit = uses_key_counts() ? get_missing_row_count() : 0;
+        MatchLimit shared_limit{.is_backward = limit_.is_backward};
+        if (shares_limit) shared_limit.count = (required_row_count_ - final_count) * limit_factor;
         CO_ASSIGN_OR_RETURN(auto slices, co_await scan_.read_slices(partitions, shared_limit));
         uses_slices = slices.has_value();
         if (slices) {
@@ -97,11 +119,18 @@ class LookupReader {
           std::ranges::copy(slices->partitions, std::back_inserter(read_partitions_));
           add_batches(slices->batches, true);
         }
+        if (slices && slices->first_unread_partition) {
+          const auto unread = std::ranges::find(partitions, *slices->first_unread_partition);
+          read_count = limit_.get_scan_index(unread - partitions.begin(), partitions.size());
+          usage_.partition_count -= partitions.size() - read_count;
+          limit_factor = std::min(limit_factor * 4, LookupUsage::kMaxRowCount);
+        }
       }
       if (!uses_slices) {
         CO_ASSIGN_OR_RETURN(auto locations, co_await scan_.select_row_groups(partitions));
         CO_RETURN_IF_ERROR(co_await read_row_groups(locations));
       }
+      take_elements(remaining, read_count, limit_.is_backward);
       usage_.memory_size -= partitions.size() * kPartitionMemorySize;
       CO_RETURN_IF_ERROR(usage_.reserve_memory(0));
       if (!remaining.empty() && is_time_slice_over()) co_await yield_time_slice();
@@ -110,6 +139,8 @@ class LookupReader {
                            scan_.get_columns(), RequestClass::kLookup);
     std::ranges::sort_heap(leaders_, KeyOrder{limit_.is_backward}, &KeyedRow::key);
     for (const KeyedRow& leader : leaders_) result_.rows.push_back(leader.row);
+    if (partition_order_)
+      std::erase_if(result_.rows, [&](Row row) { return !is_final(remaining.size(), row); });
     co_return Status();
   }
 
@@ -134,10 +165,25 @@ class LookupReader {
   }
 
   bool is_merging() const { return !merge_positions_.empty(); }
-  bool uses_key_counts() const { return !is_merging() && scan_.has_countable_limit(); }
+  bool uses_key_counts() const {
+    return !is_merging() && scan_.get_query().limit.is_limited() && scan_.has_countable_key();
+  }
   std::size_t get_missing_row_count() const { return limit_.count - result_.rows.size(); }
   bool is_finished() const {
     return result_.rows.size() >= limit_.count || usage_.exceeds_limits();
+  }
+
+  /// Whether `row` precedes all rows of the partitions that are unread.
+  bool is_final(std::size_t unread_count, Row row) const {
+    return partition_order_->precedes_unread(
+        *result_.batches[row.batch_index].columns[sort_position_], row.index, unread_count);
+  }
+
+  std::size_t count_final_rows(std::size_t unread_count) const {
+    if (!partition_order_) return result_.rows.size();
+    const auto is_counted = std::bind_front(&LookupReader::is_final, this, unread_count);
+    return std::ranges::count_if(result_.rows, is_counted) +
+           std::ranges::count_if(leaders_, is_counted, &KeyedRow::row);
   }
 
   const EncodedKey& get_start_key(const RowGroupLocation& location) const {
@@ -270,8 +316,12 @@ class LookupReader {
   }
 
   const TableScan& scan_;
-  const MatchLimit limit_;
-  const std::span<const std::size_t> merge_positions_;
+  /// Unlimited if the rows of a partition are not in the order of the sort.
+  MatchLimit limit_;
+  std::size_t required_row_count_;
+  std::span<const std::size_t> merge_positions_;
+  std::size_t sort_position_;
+  std::optional<PartitionOrder> partition_order_;
   LookupUsage& usage_;
   LookupRows& result_;
   LookupAdmission admission_;
@@ -285,9 +335,8 @@ class LookupReader {
 
 }  // namespace
 
-Task<Status> read_lookup_rows(TableScan& scan, MatchLimit limit,
-                              std::span<const std::size_t> merge_positions, LookupUsage& usage,
-                              LookupRows& result) {
+Task<Status> read_lookup_rows(TableScan& scan, MatchLimit limit, const LookupOrder& order,
+                              LookupUsage& usage, LookupRows& result) {
   if (limit.count == 0) co_return Status();
   // The other limits would apply only once all manifests of those partitions are in memory.
   if (scan.get_unindexed_size() > LookupUsage::kMaxReadSize) {
@@ -295,9 +344,7 @@ Task<Status> read_lookup_rows(TableScan& scan, MatchLimit limit,
     co_return Status();
   }
   if (scan.can_apply_index()) CO_RETURN_IF_ERROR(co_await scan.apply_index());
-  scan.apply_limit(limit);
-  if (scan.get_partitions().size() < 2) merge_positions = {};
-  LookupReader reader(scan, limit, merge_positions, usage, result);
+  LookupReader reader(scan, limit, order, usage, result);
   co_return co_await reader.read_partitions();
 }
 

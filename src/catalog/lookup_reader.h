@@ -53,12 +53,21 @@ struct LookupRows {
   std::vector<Row> rows;
 };
 
-/// Appends to `result` the first `limit.count` rows of `scan` that satisfy its column constraints.
-/// Their order, which `limit` may reverse, is by partition and then by primary key; or, unless
-/// `merge_positions` is empty, by the leading key columns at those positions of the scan's columns.
-/// Stops early once `usage` exceeds its limits. The caller's executor has one thread.
-Task<Status> read_lookup_rows(TableScan& scan, MatchLimit limit,
-                              std::span<const std::size_t> merge_positions, LookupUsage& usage,
-                              LookupRows& result);
+/// The order of a lookup's rows. Its positions are those of the scan's columns. With neither
+/// member, it is by partition and then by primary key.
+struct LookupOrder {
+  /// The leading key columns by which the partitions are merged.
+  std::vector<std::size_t> merge_positions;
+  /// The first sort column in which the matches can differ. Without `merge_positions`, the result
+  /// is in no order and may exceed the limit, but each omitted row strictly follows all its rows in
+  /// this column.
+  std::optional<std::size_t> sort_position;
+};
+
+/// Appends to `result` the first `limit.count` rows of `scan` that satisfy its column constraints,
+/// in `order`, which `limit` may reverse. Stops early once `usage` exceeds its limits. The caller's
+/// executor has one thread.
+Task<Status> read_lookup_rows(TableScan& scan, MatchLimit limit, const LookupOrder& order,
+                              LookupUsage& usage, LookupRows& result);
 
 }  // namespace fenceline

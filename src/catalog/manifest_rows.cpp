@@ -168,7 +168,9 @@ Task<Result<std::size_t>> ManifestRowReader::read_rows(const ManifestEntry& mani
     if (match_count >= limit.count) return make_ready_task(Status());
     return read_slice(groups[ordinal], limit, match_count);
   };
-  const std::size_t concurrency = limit.is_limited() ? 1 : kMaxConcurrentReads;
+  // Concurrent misses of adjacent row groups share a request, but a small limit rarely needs two.
+  const std::size_t concurrency =
+      limit.is_limited() && groups.size() == 2 ? 1 : kMaxConcurrentReads;
   CO_RETURN_IF_ERROR(co_await run_concurrently(groups.size(), concurrency, read_group));
   if (is_declined_) co_return 0;
   if (limit.is_backward) std::ranges::reverse(groups);

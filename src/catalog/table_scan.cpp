@@ -274,8 +274,8 @@ void TableScan::apply_totals(std::vector<TotalRole> roles) {
   query_.total_roles = std::move(roles);
 }
 
-bool TableScan::has_countable_limit() const {
-  return query_.limit.is_limited() && key_column_count_ > 0 &&
+bool TableScan::has_countable_key() const {
+  return query_.key_ranges.size() == 1 && locators_.empty() && key_column_count_ > 0 &&
          constraints_.find(get_key_columns().front())->has_only_points;
 }
 
@@ -381,8 +381,11 @@ Task<Result<RowBatch>> TableScan::read_batch(const RowGroupLocation& location,
 }
 
 Placement TableScan::compute_placement(const RowGroupLocation& location) const {
-  if (table_->definition->primary_key.empty())
-    return get_default_placement(location.row_group->extent);
+  if (table_->definition->primary_key.empty()) {
+    Placement placement = get_default_placement(location.row_group->extent);
+    placement.table = table_->table_id;
+    return placement;
+  }
   const auto plan = cache_->get_pool().get_plan()->get_table_plan(table_->table_id);
   return plan->make_placement(
       table_->table_id, plan->find_key_range(location.row_group->first_key),
@@ -401,7 +404,7 @@ bool TableScan::prefers_slices(bool has_limit) const {
 }
 
 Task<Result<std::optional<OwnerRows>>> TableScan::read_slices(
-    std::span<const std::size_t> partitions, std::size_t shared_limit) const {
+    std::span<const std::size_t> partitions, MatchLimit shared_limit) const {
   const std::vector<ManifestCandidate> sources = select_manifests(partitions);
   co_return co_await read_from_owners(cache_, *table_, query_, sources, shared_limit);
 }

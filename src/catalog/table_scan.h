@@ -54,9 +54,9 @@ class TableScan {
   /// Under the same condition, lets `read_slices` return totals (slice_totals.h). A batch of those
   /// has their weights after `get_columns()`. `roles` are those of the leading columns.
   void apply_totals(std::vector<TotalRole> roles);
-  /// Whether that limit applies to one value of the first key column, so that key counts
-  /// (key_counts.h) tell which row groups reach it.
-  bool has_countable_limit() const;
+  /// Whether the matches have one value in the first key column, so that key counts (key_counts.h)
+  /// tell which row groups reach a limit.
+  bool has_countable_key() const;
 
   /// The size of the selected partitions that an unfinished index leaves to be searched whole.
   std::uint64_t get_unindexed_size() const { return unindexed_size_; }
@@ -102,7 +102,7 @@ class TableScan {
   /// Has the owners of the key ranges select the rows of `partitions`, without reading a manifest
   /// here. See `read_from_owners`. The offsets of the batches do not identify rows.
   Task<Result<std::optional<OwnerRows>>> read_slices(std::span<const std::size_t> partitions,
-                                                     std::size_t shared_limit = 0) const;
+                                                     MatchLimit shared_limit = {}) const;
 
  private:
   bool matches_whole_key_range() const;

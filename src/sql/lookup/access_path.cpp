@@ -31,6 +31,14 @@ bool widen_condition(BoundCondition& condition, const BoundCondition& other) {
   return true;
 }
 
+/// Dates and serial numbers can. The summaries of these types have the order of SQL.
+bool may_grow_with_partitions(TypeId type) {
+  using enum TypeId;
+  constexpr std::array kTypes = {kSmallint,    kInteger, kBigint, kDate,   kTimestamp,
+                                 kTimestampTz, kUuid,    kText,   kVarchar};
+  return std::ranges::contains(kTypes, type);
+}
+
 }  // namespace
 
 AccessPath::AccessPath(const dialect::BoundFrom& table, std::span<const Bound> conjuncts,
@@ -174,6 +182,10 @@ AccessPath::Order AccessPath::match_order(const dialect::BoundQuery& query) cons
     if (column == nullptr) break;
     const ColumnId id = get_column(column).id;
     if (!is_fixed(id)) {
+      if (used_count == 0 && may_grow_with_partitions(get_column(column).type.id)) {
+        order.sort_column = id;
+        order.is_backward = item.is_descending;
+      }
       const auto next = std::ranges::find_if_not(key | std::views::drop(used_count), is_fixed);
       if (next == key.end() || *next != id ||
           (used_count > 0 && order.is_backward != item.is_descending))
@@ -188,6 +200,7 @@ AccessPath::Order AccessPath::match_order(const dialect::BoundQuery& query) cons
     ++order.key_count;
   }
   order.merge_column_count = needs_merge ? used_count : 0;
+  if (!needs_merge || get_selectivity() != Selectivity::kEquality) order.sort_column.reset();
   return order;
 }
 

@@ -46,6 +46,9 @@ class AccessPath {
     bool is_backward = false;
     /// The leading primary key columns by which it must merge its partitions for that, or 0.
     std::size_t merge_column_count = 0;
+    /// The first sort column that is not fixed, if it may grow with the partitions and the primary
+    /// key does not already order them. `is_backward` is its direction.
+    std::optional<ColumnId> sort_column;
   };
   Order match_order(const dialect::BoundQuery& query) const;
 

@@ -3,7 +3,7 @@
 #include <variant>
 #include <vector>
 
-#include "catalog/scan_constraint.h"
+#include "catalog/lookup_reader.h"
 #include "sql/lookup/expression.h"
 
 /// A key-driven plan. Each step processes all its rows at once, so that their reads are concurrent.
@@ -45,8 +45,7 @@ struct TableAccess {
   /// Whether it reads only as many rows as the limit of its plan turns out to need.
   bool is_limited = false;
   bool is_backward = false;
-  /// See `read_lookup_rows`.
-  std::vector<std::size_t> merge_positions;
+  LookupOrder order;
   /// Whether its order replaces a sort.
   bool is_ordered = false;
   /// Empty, or one for each of its columns. Those are then followed by the weights, or by null.

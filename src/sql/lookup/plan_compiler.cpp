@@ -221,7 +221,8 @@ class PlanCompiler final : public ExpressionCompiler {
         sort.keys.push_back(get_key(index));
       add_step(std::move(sort));
     }
-    if (join.has_limited_access) plan.read_factor = needs_sort ? kPartialOrderReadFactor : 1;
+    if (join.has_limited_access)
+      plan.read_factor = needs_sort && join.ordered_key_count > 0 ? kPartialOrderReadFactor : 1;
     for (const auto& [bound, count] :
          {std::pair(query.offset, &plan.offset), {query.limit, &plan.limit}}) {
       if (bound == nullptr) continue;
@@ -424,15 +425,19 @@ class PlanCompiler final : public ExpressionCompiler {
     const AccessPath::Order order = path.match_order(query);
     access.is_ordered = order.key_count == query.order_by.size() &&
                         (join.has_limit || order.merge_column_count == 0);
-    access.is_limited = join.has_limit && (access.is_ordered || order.key_count > 0);
+    access.is_limited =
+        join.has_limit && (access.is_ordered || order.key_count > 0 || order.sort_column);
     if (!access.is_ordered && !access.is_limited) return;
-    join.ordered_key_count = order.key_count;
+    join.ordered_key_count =
+        order.sort_column && order.merge_column_count == 0 ? 0 : order.key_count;
+    if (order.sort_column)
+      access.order.sort_position = find_position(access.source, *order.sort_column);
     join.has_limited_access = access.is_limited;
     access.is_backward = order.is_backward;
     access.is_ordered &= !query.order_by.empty();
     for (const ColumnId column :
          path.get_definition().primary_key | std::views::take(order.merge_column_count))
-      access.merge_positions.push_back(find_position(access.source, column));
+      access.order.merge_positions.push_back(find_position(access.source, column));
   }
 
   void compile_table(PendingJoin& join, const JoinItem& item) {

@@ -87,8 +87,7 @@ Task<Status> Execution::read_scan(const TableAccess& access, std::size_t read_li
       std::ranges::replace(roles, TotalRole::kMonth, TotalRole::kKey);
     table.apply_totals(std::move(roles));
   }
-  CO_RETURN_IF_ERROR(
-      co_await read_lookup_rows(table, limit, access.merge_positions, usage, scan.matches));
+  CO_RETURN_IF_ERROR(co_await read_lookup_rows(table, limit, access.order, usage, scan.matches));
   if (access.total_roles.empty()) co_return Status();
   for (RowBatch& batch : scan.matches.batches) {
     batch.columns.resize(table.get_columns().size() + 1);

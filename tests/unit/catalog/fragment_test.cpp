@@ -103,12 +103,11 @@ class FragmentTest : public testing::Test {
 
   std::vector<Row> read_keys(ObjectCache& cache, const ScanConstraints& constraints,
                              MatchLimit limit, bool is_merged) {
-    constexpr std::array<std::size_t, 2> kKeyPositions = {0, 1};
+    const LookupOrder order = is_merged ? LookupOrder{{0, 1}} : LookupOrder();
     TableScan scan(cache, table_, kColumns, constraints);
     LookupUsage usage;
     LookupRows result;
-    run_task(read_lookup_rows(scan, limit, std::span(kKeyPositions).first(is_merged ? 2 : 0), usage,
-                              result));
+    run_task(read_lookup_rows(scan, limit, order, usage, result));
     std::vector<Row> keys;
     for (const auto [batch_index, index] : result.rows) {
       const auto& columns = result.batches[batch_index].columns;
@@ -185,6 +184,19 @@ TEST_F(FragmentTest, sends_one_message_for_all_partitions_and_none_for_a_repeate
     EXPECT_EQ(read_rows(constraints)->size(), kPartitionCount * kLinesPerAccount);
     EXPECT_EQ(message_count_, 1);
   }
+}
+
+TEST_F(FragmentTest, reads_adjacent_row_groups_with_one_request) {
+  const auto count_requests = [&](std::int64_t first_account, std::int64_t end_account) {
+    ScanConstraints constraints;
+    constraints.add_comparison(kAccount, Comparison::kGreaterOrEqual, first_account);
+    constraints.add_comparison(kAccount, Comparison::kLess, end_account);
+    const std::size_t initial_count = store_.get_read_count();
+    ObjectCache cache(store_, nullptr, {.slice_reads = SliceReads::kAlways});
+    EXPECT_EQ(read_keys(cache, constraints, {}, false).size(), filter_rows(constraints).size());
+    return store_.get_read_count() - initial_count;
+  };
+  EXPECT_EQ(count_requests(100, 300), count_requests(100, 101));
 }
 
 TEST_F(FragmentTest, declines_a_lookup_of_too_many_row_groups) {
