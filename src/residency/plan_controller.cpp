@@ -199,6 +199,16 @@ void PlanController::publish_state(MemberStates members, TimePoint listing_time)
   recent_inputs_.emplace_back(state->plan, layout_tracker_.get_layouts());
   if (recent_inputs_.size() > kReportDelayTickCount + 1) recent_inputs_.pop_front();
   std::tie(state->reported_plan, state->reported_layouts) = recent_inputs_.front();
+  TableRequestCounts request_counts = publisher_.take_request_counts();
+  if (term_) {
+    for (const auto& [table, count] : services_.cache.get_local_reader().take_request_counts())
+      request_counts[table] += count;
+    // Only this thread changes `state_`.
+    term_->request_rates.add_counts(
+        request_counts,
+        listing_time - std::min(std::max(state_->listing_time, term_->start_time), listing_time));
+    state->sizing = term_->request_rates.estimate_sizing(term_->planner.get_forecast());
+  }
   const std::scoped_lock lock(mutex_);
   state_ = std::move(state);
 }

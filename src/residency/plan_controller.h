@@ -59,6 +59,7 @@ class PlanController {
     TimePoint discovery_end_time;
     ResidencyPlanner planner;
     PopularityModel popularity;
+    RequestRateTracker request_rates;
     bool is_popularity_seeded = false;
     std::vector<KeySampleRequest> key_sample_requests;
     std::vector<TableId> column_size_requests;

@@ -55,6 +55,7 @@ void PlanPublisher::handle_report(const std::shared_ptr<Channel>& channel,
   follower.is_refill_paused = report.is_refill_paused();
   follower.report_time = now;
   add_reads(report);
+  for (const auto& [id, count] : report.request_counts()) request_counts_[TableId{id}] += count;
   if (is_new && plan_) return send_complete_plan(*channel);
   channel->send_message("");
 }

@@ -38,6 +38,8 @@ class PlanPublisher {
   /// Returns the reads since the last call, scaled to about the number of samples that they rest
   /// on, as PopularityModel expects.
   std::vector<PartitionReadCount> take_read_counts();
+  /// Returns the followers' store requests on demand since the last call.
+  TableRequestCounts take_request_counts() { return std::exchange(request_counts_, {}); }
 
  private:
   struct Follower {
@@ -59,6 +61,7 @@ class PlanPublisher {
   std::shared_ptr<const ResidencyPlan> plan_;
   /// The complete update for `plan_`, or empty until a follower needs it.
   SharedBytes complete_update_;
+  TableRequestCounts request_counts_;
   ReadCounts read_counts_;
   /// The sum of `read_counts_`, and the estimated number of samples in them.
   double total_read_count_ = 0;

@@ -140,6 +140,8 @@ proto::ResidencyReport PlanSubscriber::make_report(const ReadCounts& counts) {
       partition.set_read_count(static_cast<float>(read_count));
     }
   }
+  for (const auto& [table, count] : services_.cache.get_local_reader().take_request_counts())
+    (*report.mutable_request_counts())[table.value] = static_cast<std::uint32_t>(count);
   std::shared_ptr<const FillProgress> progress = services_.get_fill_progress();
   report.set_can_fill(progress->can_fill);
   report.set_capacity(progress->capacity);

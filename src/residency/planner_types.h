@@ -59,8 +59,8 @@ struct PlannerOptions {
   double moved_bytes_per_second = 4e9;
   /// The limit of all resident data. The rest is filled on demand.
   double resident_share = 0.88;
-  /// Popular partitions get second copies if both copies and all metadata fit in this share. They
-  /// keep them up to `resident_share`.
+  /// Second copies are planned if those for most reads fit in this share, beside all metadata and
+  /// the first copies of the popular groups.
   double replicated_share = 0.84;
   /// The limit of the metadata, if it and one copy of the popular blocks exceed `resident_share`.
   double small_pool_metadata_share = 0.25;

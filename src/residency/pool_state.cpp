@@ -1,17 +1,23 @@
 #include "residency/pool_state.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <set>
 
+#include "residency/column_selection.h"
 #include "residency/layout_tracker.h"
 #include "residency/range_handover.h"
 
 namespace fenceline {
 namespace {
 
-double compute_planned_size(const PartitionSize& size, const ResidencyTarget& target) {
-  return static_cast<double>(size.block_bytes * target.copy_count +
+/// The narrow columns take `narrow_fraction` of the blocks.
+double compute_planned_size(const PartitionSize& size, const ResidencyTarget& target,
+                            double narrow_fraction) {
+  const int narrow_only_count = std::max(target.narrow_copy_count - target.copy_count, 0);
+  return narrow_fraction * narrow_only_count * static_cast<double>(size.block_bytes) +
+         static_cast<double>(size.block_bytes * target.copy_count +
                              size.metadata_bytes * target.metadata_copy_count);
 }
 
@@ -47,9 +53,13 @@ class OwnerReports {
   }
 
   /// Returns the bytes of `target` that the owners hold, if the partition had `size`.
-  double compute_held_size(const PartitionSize& size, const ResidencyTarget& target) const {
+  double compute_held_size(const PartitionSize& size, const ResidencyTarget& target,
+                           double narrow_fraction) const {
+    const double copy_count = std::lerp(
+        count_copies(target.copy_count),
+        count_copies(std::max(target.copy_count, target.narrow_copy_count)), narrow_fraction);
     const double reported_size =
-        static_cast<double>(size.block_bytes) * count_copies(target.copy_count) +
+        static_cast<double>(size.block_bytes) * copy_count +
         static_cast<double>(size.metadata_bytes) * count_copies(target.metadata_copy_count);
     const auto entry = incomplete_sizes_.find(size.lower_bound);
     if (entry == incomplete_sizes_.end()) return reported_size;
@@ -93,6 +103,9 @@ std::vector<PartitionResidency> PoolState::describe_partitions(const TableVersio
   const std::shared_ptr<const TablePlan> table_plan = plan->get_table_plan(id);
   const std::shared_ptr<const TablePlan> reported_table_plan = reported_plan->get_table_plan(id);
   const OwnerReports reports(*this, id);
+  const double narrow_size = sum_column_sizes(table_plan->column_sizes, table_plan->narrow_columns);
+  const double narrow_fraction =
+      narrow_size > 0 ? narrow_size / sum_column_sizes(table_plan->column_sizes, kAllColumns) : 0;
   std::vector<PartitionResidency> partitions;
   for (PartitionSize& size : measure_partitions(table.partitions)) {
     const PartitionSize reported_size =
@@ -103,13 +116,18 @@ std::vector<PartitionResidency> PoolState::describe_partitions(const TableVersio
     const ResidencyTarget& target = table_plan->find_target(size.lower_bound);
     ResidencyTarget reported = reported_table_plan->find_target(size.lower_bound);
     reported.copy_count = std::min(reported.copy_count, target.copy_count);
+    reported.narrow_copy_count =
+        std::min(table_plan->count_copies(reported_table_plan->find_target(size.lower_bound), 0),
+                 table_plan->count_copies(target, 0));
     reported.metadata_copy_count =
         std::min(reported.metadata_copy_count, target.metadata_copy_count);
-    const double planned_size = compute_planned_size(size, target);
-    const double held_size = reports.compute_held_size(reported_size, reported);
+    const double planned_size = compute_planned_size(size, target, narrow_fraction);
+    const double held_size = reports.compute_held_size(reported_size, reported, narrow_fraction);
     double fraction = size.block_bytes > 0 ? 0 : 1;
     if (planned_size > 0) fraction = std::clamp(held_size / planned_size, 0.0, 1.0);
-    partitions.push_back({target.copy_count, fraction});
+    partitions.push_back({target.copy_count, fraction,
+                          std::max(target.copy_count, target.narrow_copy_count),
+                          target.metadata_copy_count});
   }
   return partitions;
 }
@@ -135,6 +153,20 @@ PoolSummary PoolState::compute_summary() const {
     }
   }
   return summary;
+}
+
+std::vector<SizingOption> PoolState::list_sizing_options() const {
+  std::vector<SizingOption> options;
+  if (members.empty()) return options;
+  const auto count = static_cast<double>(members.size());
+  const auto capacity = static_cast<double>(compute_summary().capacity);
+  for (const auto [factor, rate, replicated_share] :
+       std::views::zip(kCapacityFactors, sizing.total_rates, sizing.replicated_shares)) {
+    options.emplace_back(factor, static_cast<std::uint64_t>(factor * capacity / count),
+                         static_cast<std::size_t>(std::ceil(factor * count)), rate,
+                         sizing.total_rates.front() - rate, replicated_share);
+  }
+  return options;
 }
 
 }  // namespace fenceline

@@ -8,6 +8,7 @@
 #include "catalog/table_version.h"
 #include "residency/fill_progress.h"
 #include "residency/planner_types.h"
+#include "residency/pool_sizing.h"
 
 namespace fenceline {
 
@@ -26,6 +27,9 @@ struct PartitionResidency {
   /// The share of the partition's planned blocks and metadata that connected replicas hold. It is 0
   /// if nothing of them is planned, and 1 if the partition is empty.
   double cached_fraction = 0;
+  /// Each is at least the preceding count.
+  std::uint8_t narrow_copy_count = 0;
+  std::uint8_t metadata_copy_count = 0;
 };
 
 struct PoolSummary {
@@ -37,11 +41,25 @@ struct PoolSummary {
   std::uint64_t held_size = 0;
 };
 
+/// A capacity that either larger disks or more replicas would give the pool.
+struct SizingOption {
+  double capacity_factor = 1;
+  /// The mean for each of the present replicas.
+  std::uint64_t disk_size = 0;
+  /// With the present disks.
+  std::size_t replica_count = 0;
+  double request_rate = 0;
+  double saved_request_rate = 0;
+  double replicated_share = 0;
+};
+
 /// The primary's knowledge of the pool at one time. Immutable once shared.
 struct PoolState {
   /// Returns one element for each partition of `table`.
   std::vector<PartitionResidency> describe_partitions(const TableVersion& table) const;
   PoolSummary compute_summary() const;
+  /// Empty without a replica.
+  std::vector<SizingOption> list_sizing_options() const;
   /// Whether `member` owns nothing, in a plan that the replicas have had time to receive.
   bool is_drained(MemberId member) const;
 
@@ -53,6 +71,7 @@ struct PoolState {
   std::shared_ptr<const TableLayouts> reported_layouts = std::make_shared<TableLayouts>();
   /// When `members` was listed.
   TimePoint listing_time;
+  PoolSizing sizing;
 };
 
 /// Returns null unless this server is the primary. Thread-safe.

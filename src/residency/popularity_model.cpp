@@ -107,8 +107,8 @@ void PopularityModel::seed_from_plan(const TableLayouts& tables, const Residency
     for (std::size_t age = 0; const PartitionSize& partition : *layout | std::views::reverse) {
       const ResidencyTarget& target = planned.find_target(partition.lower_bound);
       const auto add_reads = [&](ColumnMask columns, std::uint8_t priority, double share) {
-        const double count = get_read_density(priority) * share *
-                             static_cast<double>(partition.get_total_bytes() + 1);
+        const double count =
+            get_read_density(priority) * share * static_cast<double>(partition.block_bytes + 1);
         add_count(table, age, columns, count);
         total += count;
       };

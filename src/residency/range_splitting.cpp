@@ -14,6 +14,11 @@ constexpr double kMaxLoadFraction = 1.0 / 4;
 /// No range is split whose part of a partition is smaller. Two owners hold the row group at a
 /// boundary, which has about 28 KB.
 constexpr double kMinSplitBytes = 512 << 10;
+/// That limit falls down to this one for a range that would take over half a disk, because its
+/// owner would otherwise limit what the pool holds of the table.
+constexpr double kMinForcedSplitBytes = 128 << 10;
+/// With fewer ranges for each member, one more is a large imbalance.
+constexpr int kMaxCoarseRangeCount = 4;
 /// Smaller ranges spread the refill after a member's loss over more members. They are used where a
 /// range's part of a partition still has many blocks.
 constexpr double kPreferredCapacityFraction = 1.0 / 32;
@@ -92,16 +97,19 @@ double compute_max_range_share(const TableDraft& table, std::span<const PlannerM
   const double partition_bytes = weighted_bytes / read_share;
   const auto member_count = static_cast<double>(members.size());
   double max_share = kMaxLoadFraction / member_count / read_share;
+  double min_share = kMinSplitBytes / partition_bytes;
   if (table.loads[0].bytes > 0) {
     const double capacity_share = sum_capacities(members) / member_count / table.loads[0].bytes;
     max_share = std::min({max_share, kMaxCapacityFraction * capacity_share,
                           std::max(kPreferredCapacityFraction * capacity_share,
                                    kMinPreferredSplitBytes / partition_bytes)});
+    min_share = std::clamp(capacity_share / 2, kMinForcedSplitBytes / partition_bytes, min_share);
   }
-  return std::max(max_share, kMinSplitBytes / partition_bytes);
+  return std::max(max_share, min_share);
 }
 
-void split_ranges(TableDraft& table, const KeyDistribution& keys, double max_share) {
+void split_ranges(TableDraft& table, const KeyDistribution& keys, double max_share,
+                  std::size_t member_count) {
   if (keys.empty()) return;
   std::vector<OwnedRange> ranges;
   for (std::size_t index = 0; index < table.ranges.size(); ++index) {
@@ -110,7 +118,11 @@ void split_ranges(TableDraft& table, const KeyDistribution& keys, double max_sha
     const double share = table.range_shares[index];
     if (share <= max_share * (table.ranges.size() > 1 ? kResplitFactor : 1)) continue;
     const double start = keys.get_share_below(original.lower_key);
-    const auto part_count = static_cast<int>(std::ceil(share / max_share * kGrowthFactor));
+    auto part_count = static_cast<int>(std::ceil(share / max_share * kGrowthFactor));
+    const auto divisor = static_cast<int>(member_count);
+    const int count_per_member = (part_count + (divisor - 1) / 2) / divisor;
+    if (table.ranges.size() == 1 && count_per_member > 0 && count_per_member < kMaxCoarseRangeCount)
+      part_count = count_per_member * divisor;
     const std::uint64_t hash_width = get_hash_width(table.ranges, index);
     for (int part = 1; part < part_count; ++part) {
       EncodedKey key = keys.find_split_key(start + share * part / part_count);

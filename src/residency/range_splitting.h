@@ -35,8 +35,10 @@ std::vector<double> compute_range_shares(std::span<const OwnedRange> ranges,
 double compute_max_range_share(const TableDraft& table, std::span<const PlannerMember> members);
 
 /// Splits the ranges that exceed `max_share`, as far as `keys` has distinct keys. Each part keeps
-/// the owners of its range. Updates `table.range_shares`.
-void split_ranges(TableDraft& table, const KeyDistribution& keys, double max_share);
+/// the owners of its range. A first split into few parts makes a multiple of `member_count`.
+/// Updates `table.range_shares`.
+void split_ranges(TableDraft& table, const KeyDistribution& keys, double max_share,
+                  std::size_t member_count);
 
 /// Merges the adjacent pair of ranges that is smallest by keys and by hashes, if it is far below
 /// `max_share`. The larger one's owners get the result, and one call moves little data. Updates

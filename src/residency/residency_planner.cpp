@@ -120,7 +120,10 @@ void ResidencyPlanner::set_column_sizes(TableId table, std::vector<ColumnSize> s
 PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
                                        const PopularityModel& popularity) const {
   const std::vector<float> read_shares = popularity.estimate_read_shares(tables);
-  const double total_bytes = sum_table_bytes(tables);
+  double total_bytes = 0;
+  for (const auto& layout : tables | std::views::values) {
+    for (const PartitionSize& size : *layout) total_bytes += static_cast<double>(size.block_bytes);
+  }
   PlanDraft draft;
   draft.partitions.reserve(read_shares.size());
   for (const auto& [id, layout] : tables) {
@@ -160,8 +163,9 @@ PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
           .narrow_read_share = read_share * narrow_read_fraction,
           .previous_narrow_copy_count = std::max(target->copy_count, target->narrow_copy_count),
       });
+      // The last partition's metadata includes the merged index of the whole table.
       const double density =
-          read_share * (total_bytes + 1) / static_cast<double>(size.get_total_bytes() + 1);
+          read_share * (total_bytes + 1) / static_cast<double>(size.block_bytes + 1);
       set_priorities(draft.partitions.back(), density, narrow_read_fraction,
                      narrow_fraction > 0 ? narrow_fraction / packed_fraction : 0, *target);
     }
@@ -210,6 +214,7 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
   std::erase_if(sampled_keys_, [&](const auto& entry) { return !tables.contains(entry.first); });
   PlanDraft draft = make_draft(tables, popularity);
   TargetSelection selection(draft, owners, options_);
+  forecast_ = selection.forecast_capacities();
   selection.select_for_pool();
   std::vector<KeySampleRequest> requests;
   for (TableDraft& table : draft.tables) update_ranges(table, owners, requests);
@@ -265,7 +270,9 @@ void ResidencyPlanner::update_ranges(TableDraft& table, std::span<const PlannerM
     requests.push_back(make_sample_request(table, state.range_count));
     return;
   }
-  split_ranges(table, keys->distribution, max_share);
+  // No other table can balance one that takes most of the pool.
+  const bool fills_pool = table.loads[0].bytes + table.loads[1].bytes > sum_capacities(members) / 2;
+  split_ranges(table, keys->distribution, max_share, fills_pool ? members.size() : 1);
 }
 
 void ResidencyPlanner::publish_draft(PlanDraft& draft) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "residency/planner_types.h"
+#include "residency/pool_sizing.h"
 #include "residency/popularity_model.h"
 #include "residency/range_splitting.h"
 
@@ -48,6 +49,8 @@ class ResidencyPlanner {
   /// stays unchanged until the grace period of the others ends, and then uses the draining ones.
   PlanningResult make_plan(const TableLayouts& tables, const PopularityModel& popularity,
                            std::span<const PlannerMember> members, TimePoint now);
+  /// As of the last plan.
+  const CapacityForecast& get_forecast() const { return forecast_; }
 
  private:
   struct KnownMember {
@@ -89,6 +92,7 @@ class ResidencyPlanner {
 
   PlannerOptions options_;
   std::shared_ptr<const ResidencyPlan> plan_ = std::make_shared<ResidencyPlan>();
+  CapacityForecast forecast_;
   bool is_plan_restored_ = false;
   /// When the moves so far would end at `PlannerOptions::moved_bytes_per_second`.
   TimePoint move_end_time_;

@@ -18,10 +18,12 @@ constexpr double kHysteresisShare = 0.02;
 /// partition at which the pool would be full.
 constexpr int kSmallPoolPriorityMargin = 2;
 /// A statement that reads several partitions needs all of them after a zone is lost, so second
-/// copies are worth their space only if they cover this share of the reads of popular groups.
-constexpr double kMinReplicatedReadShare = 0.95;
-/// Beyond that share, a second copy ranks this many priorities below a first one. It saves a third
-/// as many misses, and only while a zone is lost. See journal/column-residency.md.
+/// copies are worth their space only if they can cover this share of the reads of popular groups.
+/// They stay down to the second share, because dropping them replaces a third of the pool's data.
+constexpr double kMinReplicatedReadShare = 0.85;
+constexpr double kMinRetainedReadShare = 0.75;
+/// A second copy ranks this many priorities below a first one. It saves a third as many misses, and
+/// only while a zone is lost. See journal/second-copies.md.
 constexpr int kSecondCopyPriorityOffset = 3;
 
 double sum_groups(const auto& groups, auto get_value) {
@@ -63,6 +65,25 @@ auto TargetSelection::list_groups(int min_priority) const -> ColumnGroups {
     return group.get_priority() >= min_priority;
   };
   return {order_.begin(), std::ranges::partition_point(order_, is_included)};
+}
+
+CapacityForecast TargetSelection::forecast_capacities() {
+  CapacityForecast forecast;
+  for (std::size_t index = 0; index < kCapacityFactors.size(); ++index) {
+    capacity_bytes_ = kCapacityFactors[index] * sum_capacities(members_);
+    select_copies();
+    for (const TableDraft& table : draft_.tables) {
+      std::array<double, kMaxCopyCount + 1> shares{};
+      for (const PartitionDraft& partition : table.partitions) {
+        shares[partition.copy_count] += partition.read_share - partition.narrow_read_share;
+        shares[partition.narrow_copy_count] += partition.narrow_read_share;
+      }
+      forecast.missed_shares[table.id][index] = shares.front();
+      forecast.replicated_shares[index] += shares.back();
+    }
+  }
+  capacity_bytes_ = sum_capacities(members_);
+  return forecast;
 }
 
 void TargetSelection::select_for_pool() {
@@ -107,26 +128,25 @@ void TargetSelection::select_copies() {
 }
 
 void TargetSelection::replicate_popular_groups(double single_bytes) {
-  const auto sum_reads = [](ColumnGroups groups) {
-    return sum_groups(groups, &ColumnGroup::get_read_share);
-  };
-  const double min_read_share = kMinReplicatedReadShare * sum_reads(popular_);
-  ColumnGroups groups = popular_;
-  while (!groups.empty()) {
-    const ColumnGroups fewer = list_groups(groups.back().get_priority() + 1);
-    if (sum_reads(fewer) <= min_read_share) break;
-    groups = fewer;
+  double free_bytes = options_.replicated_share * capacity_bytes_ - single_bytes;
+  double covered_share = 0;
+  for (const ColumnGroup& group : popular_) {
+    free_bytes -= group.get_block_bytes() + group.get_metadata_bytes();
+    if (free_bytes >= 0) covered_share += group.get_read_share();
   }
-  const double limit = had_copies(groups, 2) ? options_.resident_share : options_.replicated_share;
-  const double copy_bytes = sum_groups(groups, &ColumnGroup::get_block_bytes) +
-                            sum_groups(groups, &ColumnGroup::get_metadata_bytes);
-  if (groups.empty() || single_bytes + copy_bytes > limit * capacity_bytes_) return;
-  add_copies(groups, Content::kAll, 1, options_.resident_share);
+  const double min_share =
+      had_copies(popular_, 2) ? kMinRetainedReadShare : kMinReplicatedReadShare;
+  if (covered_share <= min_share * sum_groups(popular_, &ColumnGroup::get_read_share)) return;
+  const auto list_level = [&](int priority) {
+    return list_groups(priority).subspan(list_groups(priority + 1).size());
+  };
+  const double limit = options_.resident_share;
+  const int top_priority = kPopularPriority + kSecondCopyPriorityOffset - 1;
+  add_copies(list_groups(top_priority), Content::kAll, 1, limit);
   add_copies(order_, Content::kMetadata, 1, options_.replicated_share);
-  for (int priority = groups.back().get_priority() - 1; priority >= kPopularPriority; --priority) {
-    add_copies(list_groups(priority - kSecondCopyPriorityOffset + 1), Content::kAll, 0,
-               options_.resident_share);
-    add_copies(list_groups(priority), Content::kAll, 1, options_.resident_share);
+  for (int priority = top_priority - 1; priority >= kPopularPriority; --priority) {
+    add_copies(list_level(priority - kSecondCopyPriorityOffset + 1), Content::kAll, 0, limit);
+    add_copies(list_level(priority), Content::kAll, 1, limit);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "residency/planner_types.h"
+#include "residency/pool_sizing.h"
 
 namespace fenceline {
 
@@ -14,6 +15,8 @@ class TargetSelection {
   TargetSelection(PlanDraft& draft, std::span<const PlannerMember> members,
                   const PlannerOptions& options);
 
+  /// Call it first: it leaves arbitrary copy counts.
+  CapacityForecast forecast_capacities();
   /// Limited by the capacity of the whole pool only. Also sets each table's `loads`.
   void select_for_pool();
   /// Also limited by the capacity of each owner of the tables' ranges.

@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "common/memory_budget.h"
 #include "common/metrics.h"
@@ -17,6 +18,7 @@ using nlohmann::json;
 constexpr Duration kSampleInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxSampleCount = 300;
 constexpr std::size_t kMaxListedChangeCount = 100;
+constexpr std::size_t kMaxListedTableCount = 10;
 
 const char* get_role_name(ServerRole role) {
   return std::array{"replica", "standby", "primary"}[std::to_underlying(role)];
@@ -36,14 +38,41 @@ json describe_followers(const ReplicationStatus& replication, Lsn lsn) {
   return followers;
 }
 
-json describe_pool(const PoolState* state) {
+json describe_store_requests(const PoolSizing& sizing, const CatalogSnapshot& snapshot) {
+  json tables = json::array();
+  for (const auto& [id, rates] : sizing.tables | std::views::take(kMaxListedTableCount)) {
+    const TableEntry* entry = snapshot.find_table(id);
+    tables.push_back({{"schema_name", entry == nullptr ? "" : entry->name.schema},
+                      {"table_name", entry == nullptr ? "" : entry->name.name},
+                      {"requests_per_second", rates.front()},
+                      {"saved_by_double_capacity", rates.front() - rates[kDoubleCapacityIndex]}});
+  }
+  return tables;
+}
+
+json describe_sizing(const PoolState& state) {
+  json options = json::array();
+  for (const SizingOption& option : state.list_sizing_options()) {
+    options.push_back({{"capacity_factor", option.capacity_factor},
+                       {"disk_cache_bytes", option.disk_size},
+                       {"replica_count", option.replica_count},
+                       {"requests_per_second", option.request_rate},
+                       {"saved_requests_per_second", option.saved_request_rate},
+                       {"replicated_read_fraction", option.replicated_share}});
+  }
+  return options;
+}
+
+json describe_pool(const PoolState* state, const CatalogSnapshot& snapshot) {
   if (state == nullptr) return {};
   const PoolSummary summary = state->compute_summary();
   return {{"replica_count", summary.member_count},
           {"zone_count", summary.zone_count},
           {"capacity_bytes", summary.capacity},
           {"planned_bytes", summary.expected_size},
-          {"cached_bytes", summary.held_size}};
+          {"cached_bytes", summary.held_size},
+          {"store_requests", describe_store_requests(state->sizing, snapshot)},
+          {"sizing", describe_sizing(*state)}};
 }
 
 json describe_change(TransactionId transaction, const TableChange& change,
@@ -101,7 +130,7 @@ std::string StatusMonitor::format_status() const {
                        {"role", get_role_name(replication_.get_role())},
                        {"replay_lsn", snapshot->get_lsn().value},
                        {"followers", describe_followers(replication_, snapshot->get_lsn())},
-                       {"pool", describe_pool(get_pool_state_().get())},
+                       {"pool", describe_pool(get_pool_state_().get(), *snapshot)},
                        {"pending_change_count", change_count},
                        {"pending_changes", std::move(changes)},
                        {"store_samples", std::move(samples)}};

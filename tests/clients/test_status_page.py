@@ -59,6 +59,7 @@ def test_shows_followers_and_budget_with_names_as_text(start_cluster, tmp_path):
         ("replica-1", "replica", "0"),
     ]
     assert "Replicas: 2. Zones: 2. Disk space: 10.0 GiB. Planned: " in document
+    assert find_rows(document, "sizing")[3][1:3] == ["10.0 GiB", "4"]
     assert re.search(r"The cluster asks for \d+ of 3500 requests/s", document)
     assert re.search(r'<polyline id="request_rate"[^>]* points="0,[\d.]+ [\d.]+,', document)
     assert "<img" not in document

@@ -29,7 +29,7 @@ VOLATILE_VIEWS = (
         f"pg_catalog.pg_stat_{name}"
         for name in ["activity", "database", "replication", "statements"]
     }
-    | {"pg_catalog.pg_locks"}
+    | {"pg_catalog.pg_locks", "fenceline.store_requests", "fenceline.cache_sizing"}
 )
 
 

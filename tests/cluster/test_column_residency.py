@@ -39,6 +39,24 @@ def test_totals_need_no_store_read_although_the_table_exceeds_the_disk(start_clu
     assert count_store_reads("sum(length(note))", lambda account: 4 * 64) > 0
 
 
+def test_correction_leaves_the_other_row_groups_and_key_counts_cached(start_cluster):
+    cluster = start_cluster("--slice-reads=always", "--memory-cache=1MiB", replicas=1)
+    writer = cluster.connect()
+    writer.execute(
+        """CREATE TABLE lines (account int, line int, note text, PRIMARY KEY (account, line));
+        INSERT INTO lines SELECT g / 8 * 2, g % 8, md5(g::text) FROM generate_series(0, 40959) g"""
+    )
+    wait_until(lambda: get_metric(cluster, "fenceline_fill_held_bytes") > 600_000)
+    earlier_count = get_metric(cluster, STORE_READS)
+    writer.execute("INSERT INTO lines VALUES (5001, 0, 'credit')")
+    reader = cluster.connect_after(writer)
+    for account in range(1, 10_000, 125):
+        rows = reader.execute("SELECT note FROM lines WHERE account = %s", [account]).fetchall()
+        assert len(rows) == (8 if account % 2 == 0 else account == 5001)
+    # Of 40 row groups: the corrected one, which may be split, and the new metadata.
+    assert get_metric(cluster, STORE_READS) - earlier_count <= 6
+
+
 @pytest.mark.parametrize("slice_reads", ["always", "never"])
 def test_resident_pages_follow_corrections_and_column_changes(start_cluster, slice_reads):
     options = (f"--slice-reads={slice_reads}", "--memory-cache=1MiB", "--disk-cache=64MiB")

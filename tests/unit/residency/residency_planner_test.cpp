@@ -201,6 +201,43 @@ TEST_F(ResidencyPlannerTest, keeps_one_copy_in_a_pool_of_half_the_size) {
   expect_balanced_plan();
 }
 
+TEST_F(ResidencyPlannerTest, drops_second_copies_gradually_as_the_data_grows) {
+  run_traffic();
+  tables_[kTable] = make_monthly_layout(175'000'000);
+  run_traffic();
+  EXPECT_EQ(get_target(5).copy_count, 2);
+  EXPECT_EQ(get_target(11).copy_count, 1);
+}
+
+TEST_F(ResidencyPlannerTest, ranks_the_newest_partition_first_despite_a_merged_index) {
+  TableLayout layout = *tables_[kTable];
+  layout.back().metadata_bytes = 1'000'000'000;
+  tables_[kTable] = std::make_shared<const TableLayout>(layout);
+  run_traffic();
+  EXPECT_GT(get_target(0).priority, get_target(2).priority);
+}
+
+TEST_F(ResidencyPlannerTest, forecasts_the_plan_of_a_larger_pool) {
+  run_traffic();
+  const CapacitySeries expected = planner_.get_forecast().missed_shares.at(kTable);
+  EXPECT_LT(expected[kDoubleCapacityIndex], 0.7 * expected.front());
+  set_members(40, 2 * kDiskBytes);
+  run_traffic();
+  const std::vector<float> read_shares = model_.estimate_read_shares(tables_);
+  double missed_share = 0;
+  for (int age = 0; age < kMonthCount; ++age)
+    missed_share += get_target(age).copy_count == 0 ? read_shares.rbegin()[age] : 0;
+  EXPECT_NEAR(missed_share / expected[kDoubleCapacityIndex], 1, 0.15);
+}
+
+TEST_F(ResidencyPlannerTest, spreads_a_table_of_small_partitions_over_all_members) {
+  tables_[kTable] = make_monthly_layout(500'000);
+  set_members(3, 6'000'000);
+  run_traffic();
+  EXPECT_EQ(get_ranges().size() % 3, 0);
+  EXPECT_GT(sum_planned_bytes(), 0.5 * sum_capacities(members_));
+}
+
 TEST_F(ResidencyPlannerTest, leaves_most_of_a_small_pool_to_demand_filling) {
   set_members(40, kDiskBytes / 6);
   run_traffic();

@@ -56,16 +56,52 @@ void add_cache_rows(const ExecutionState& state, ViewRows& rows) {
   if (!pool) return;
   for (const auto& [name, version] : state.table_versions) {
     const std::vector<PartitionResidency> residencies = pool->describe_partitions(*version);
+    const ColumnMask narrow_columns = pool->plan->get_table_plan(version->table_id)->narrow_columns;
+    std::vector<std::string_view> narrow_names;
+    for (const ColumnDefinition& column : version->definition->columns) {
+      if (is_subset(get_column_bit(column.id), narrow_columns)) narrow_names.push_back(column.name);
+    }
     for (std::size_t index = 0; index < residencies.size(); ++index) {
       const PartitionView partition = version->partitions.get_view(index);
-      rows.add_row({{"schema_name", name.schema},
-                    {"table_name", name.name},
-                    {"partition_name",
-                     partition.name.empty() ? Value() : Value(std::string(partition.name))},
-                    {"bytes", partition.content.byte_count},
-                    {"target_copies", residencies[index].target_copy_count},
-                    {"cached_fraction", Value(residencies[index].cached_fraction)}});
+      rows.add_row(
+          {{"schema_name", name.schema},
+           {"table_name", name.name},
+           {"partition_name",
+            partition.name.empty() ? Value() : Value(std::string(partition.name))},
+           {"bytes", partition.content.byte_count},
+           {"target_copies", residencies[index].target_copy_count},
+           {"cached_fraction", Value(residencies[index].cached_fraction)},
+           {"narrow_columns",
+            narrow_names.empty() ? Value() : Value(fmt::to_string(fmt::join(narrow_names, ", ")))},
+           {"narrow_copies", residencies[index].narrow_copy_count},
+           {"metadata_copies", residencies[index].metadata_copy_count}});
     }
+  }
+}
+
+void add_store_request_rows(const ExecutionState& state, ViewRows& rows) {
+  const std::shared_ptr<const PoolState> pool = state.services.get_pool_state();
+  if (!pool) return;
+  for (const auto& [id, rates] : pool->sizing.tables) {
+    const TableEntry* entry = state.context.get_newest_snapshot().find_table(id);
+    rows.add_row(
+        {{"schema_name", entry == nullptr ? Value() : Value(entry->name.schema)},
+         {"table_name", entry == nullptr ? Value() : Value(entry->name.name)},
+         {"requests_per_second", Value(rates.front())},
+         {"saved_by_double_capacity", Value(rates.front() - rates[kDoubleCapacityIndex])}});
+  }
+}
+
+void add_cache_sizing_rows(const ExecutionState& state, ViewRows& rows) {
+  const std::shared_ptr<const PoolState> pool = state.services.get_pool_state();
+  if (!pool) return;
+  for (const SizingOption& option : pool->list_sizing_options()) {
+    rows.add_row({{"capacity_factor", Value(option.capacity_factor)},
+                  {"disk_cache_bytes", option.disk_size},
+                  {"replica_count", option.replica_count},
+                  {"requests_per_second", Value(option.request_rate)},
+                  {"saved_requests_per_second", Value(option.saved_request_rate)},
+                  {"replicated_read_fraction", Value(option.replicated_share)}});
   }
 }
 
@@ -125,8 +161,18 @@ std::vector<SystemView> declare_fenceline_views() {
       omit_catalog_objects(
           declare_view({"fenceline", "cache"}, 0,
                        "table_name text, partition_name text, bytes int8, "
-                       "target_copies int4, cached_fraction float8, schema_name text",
+                       "target_copies int4, cached_fraction float8, schema_name text, "
+                       "narrow_columns text, narrow_copies int4, metadata_copies int4",
                        add_cache_rows)),
+      omit_catalog_objects(declare_view({"fenceline", "store_requests"}, 0,
+                                        "schema_name text, table_name text, requests_per_second "
+                                        "float8, saved_by_double_capacity float8",
+                                        add_store_request_rows)),
+      omit_catalog_objects(declare_view(
+          {"fenceline", "cache_sizing"}, 0,
+          "capacity_factor float8, disk_cache_bytes int8, replica_count int8, requests_per_second "
+          "float8, saved_requests_per_second float8, replicated_read_fraction float8",
+          add_cache_sizing_rows)),
       omit_catalog_objects(declare_view({"fenceline", "pending_changes"}, 0,
                                         "epoch int8, transaction_sequence int8, table_id int8, "
                                         "table_name text, definition_version int8",
