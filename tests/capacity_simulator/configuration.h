@@ -18,12 +18,17 @@ inline constexpr double kRowGroupBytes = 28'400;
 inline constexpr double kBlockBytes = 4.7e6;
 inline constexpr double kManifestBytesPerByte = 0.0019;
 inline constexpr double kIndexPageBytes = 9'000;
+inline constexpr ColumnId kTotalsColumn{1};
 
 /// The defaults are the full size.
 struct Configuration {
   double data_bytes = 250e12;
   std::size_t table_count = 9000;
   double index_bytes_per_byte = 0.0167;
+  /// The resident size of all columns, and of those of the totals. With equal values, no partition
+  /// is held in part.
+  float packed_bytes_per_byte = 0.875F;
+  float totals_bytes_per_byte = 0.163F;
   double query_rate = 18'000;
   /// The store requests per second that reports ask for.
   double scan_request_rate = 525;

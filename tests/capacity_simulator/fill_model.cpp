@@ -94,7 +94,11 @@ bool FillModel::start_transfer(std::size_t replica_index) {
     const Cell& cell = *pool_.find_cell(next->piece);
     Transfer transfer{next->piece, pool_.get_piece_size(next->piece)};
     const std::size_t first_owner = cell.owners[0];
-    const auto& holders = cell.holders[std::to_underlying(Pool::get_content(next->piece))];
+    const Content content = Pool::get_content(next->piece);
+    auto holders = cell.holders[std::to_underlying(content)];
+    if (content == Content::kNarrowColumns)
+      std::ranges::copy(cell.holders[std::to_underlying(Content::kBlocks)],
+                        std::back_inserter(holders));
     const auto source = std::ranges::find_if(
         holders, [&](std::size_t index) { return pool_.get_replicas()[index].is_alive; });
     if (source != holders.end()) {

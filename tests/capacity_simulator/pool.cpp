@@ -14,7 +14,6 @@
 namespace fenceline::capacity_simulator {
 namespace {
 
-constexpr std::array kContents = {Content::kMetadata, Content::kBlocks};
 /// A smaller partition has no index object.
 constexpr double kMaxUnindexedBytes = 2 << 20;
 constexpr std::size_t kKeyDigitCount = 12;
@@ -59,7 +58,7 @@ double Table::get_range_share(std::size_t range_index) const {
 }
 
 Pool::Pool(const Configuration& configuration, const Workload& workload)
-    : disk_bytes_(static_cast<std::uint64_t>(configuration.disk_bytes)),
+    : configuration_(configuration),
       tables_(configuration.table_count),
       replicas_(configuration.replica_count) {
   FENCELINE_ASSERT(replicas_.size() <= std::numeric_limits<ReplicaIndex>::max());
@@ -86,7 +85,8 @@ std::vector<PlannerMember> Pool::list_members() const {
   std::vector<PlannerMember> members;
   for (std::size_t index = 0; index < replicas_.size(); ++index) {
     if (replicas_[index].is_alive)
-      members.emplace_back(MemberId{index}, std::to_string(index % kZoneCount), disk_bytes_,
+      members.emplace_back(MemberId{index}, std::to_string(index % kZoneCount),
+                           static_cast<std::uint64_t>(configuration_.disk_bytes),
                            replicas_[index].is_draining);
   }
   return members;
@@ -180,8 +180,8 @@ void Pool::update_demands(std::size_t table_index) {
       cell.next_owners =
           range.next_owners.empty() ? cell.owners : get_replica_indexes(range.next_owners);
       cell.copy_counts = {table.manifest_bytes == 0 ? std::uint8_t{0} : target.metadata_copy_count,
-                          target.copy_count};
-      cell.priority = target.priority;
+                          target.copy_count, target.narrow_copy_count};
+      cell.priority = std::max(target.priority, target.narrow_priority);
       if (std::tie(cell.owners, cell.next_owners, cell.copy_counts, cell.priority) ==
           std::tie(previous.owners, previous.next_owners, previous.copy_counts,
                    previous.priority)) {
@@ -267,9 +267,11 @@ PieceSize Pool::get_piece_size(const CellAddress& address, Content content) cons
     return std::ceil(bytes * share / object_bytes + (share < 1 ? 0.5 : 0));
   };
   PieceSize size;
-  if (content == Content::kBlocks) {
+  if (content != Content::kMetadata) {
     size = {table.block_bytes * share + (share < 1 ? kRowGroupBytes : 0),
             count_requests(table.block_bytes, kBlockBytes)};
+    size.bytes *= content == Content::kBlocks ? configuration_.packed_bytes_per_byte
+                                              : configuration_.totals_bytes_per_byte;
   } else {
     // The pool reads each manifest once, which counts for the range that it starts in.
     const double manifest_count =
@@ -293,7 +295,7 @@ void Pool::set_held(const PieceId& piece, std::size_t replica_index, bool is_hel
   auto& holders = cell->holders[std::to_underlying(get_content(piece))];
   absl::erase_if(holders, std::bind_front(std::equal_to(), replica_index));
   if (is_held) holders.push_back(static_cast<ReplicaIndex>(replica_index));
-  if (is_held && get_content(piece) == Content::kBlocks && replica_index == cell->owners[0])
+  if (is_held && get_content(piece) != Content::kMetadata && replica_index == cell->owners[0])
     cell->staged_fraction = 0;
 }
 
@@ -310,7 +312,7 @@ FillState Pool::measure_fill_state() const {
       for (const Content content : kContents) {
         const double bytes =
             get_piece_size({table_index, 0, index % table.get_range_count()}, content).bytes;
-        for (std::size_t copy = 0; copy < cell.copy_counts[std::to_underlying(content)]; ++copy) {
+        for (const std::size_t copy : cell.list_copies(content)) {
           planned_bytes[is_popular] += bytes;
           if (copy > 0) second_copy_bytes += bytes;
           if (!cell.is_held(content, cell.owners[copy])) missing_bytes[is_popular] += bytes;

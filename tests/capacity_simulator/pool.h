@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <ranges>
 #include <vector>
 
 #include "capacity_simulator/demand_cache.h"
@@ -16,7 +17,10 @@ namespace fenceline::capacity_simulator {
 
 using ReplicaIndex = std::uint16_t;
 
-enum class Content : std::uint8_t { kMetadata, kBlocks };
+/// An owner holds either the blocks or their narrow columns.
+enum class Content : std::uint8_t { kMetadata, kBlocks, kNarrowColumns };
+inline constexpr std::array kContents = {Content::kMetadata, Content::kBlocks,
+                                         Content::kNarrowColumns};
 
 /// One key range of one partition. Its metadata and its blocks are one piece each, which takes as
 /// many requests to load as the server's smaller pieces would together.
@@ -24,10 +28,16 @@ struct Cell {
   bool is_held(Content content, std::size_t replica_index) const {
     return std::ranges::contains(holders[std::to_underlying(content)], replica_index);
   }
+  auto list_copies(Content content) const {
+    const std::size_t first =
+        content == Content::kNarrowColumns ? copy_counts[std::to_underlying(Content::kBlocks)] : 0;
+    return std::views::iota(first,
+                            std::max<std::size_t>(first, copy_counts[std::to_underlying(content)]));
+  }
   /// Calls `visit(content, copy_index, replica_index)` for each piece that a scheduler should load.
   void visit_demands(const auto& visit) const {
-    for (const Content content : {Content::kMetadata, Content::kBlocks}) {
-      for (std::size_t copy = 0; copy < copy_counts[std::to_underlying(content)]; ++copy) {
+    for (const Content content : kContents) {
+      for (const std::size_t copy : list_copies(content)) {
         visit(content, copy, owners[copy]);
         if (next_owners[copy] != owners[copy]) visit(content, copy, next_owners[copy]);
       }
@@ -35,7 +45,7 @@ struct Cell {
   }
 
   /// For each Content, the replicas that store it.
-  std::array<absl::InlinedVector<ReplicaIndex, 4>, 2> holders;
+  std::array<absl::InlinedVector<ReplicaIndex, 4>, kContents.size()> holders;
   /// Identifies the rows and the bounds of the range.
   std::uint32_t version = 0;
   /// The fraction that provisional owners serve until the first owner holds it.
@@ -44,7 +54,7 @@ struct Cell {
   std::array<ReplicaIndex, kMaxCopyCount> owners{};
   /// Equal to `owners` unless the range is moving.
   std::array<ReplicaIndex, kMaxCopyCount> next_owners{};
-  std::array<std::uint8_t, 2> copy_counts{};
+  std::array<std::uint8_t, kContents.size()> copy_counts{};
   std::uint8_t priority = 0;
 };
 
@@ -138,7 +148,7 @@ class Pool {
   /// Removes the cell's demands, and gives it a new version that no replica holds.
   void reset_cell(const CellAddress& address, Cell& cell, double staged_fraction);
 
-  std::uint64_t disk_bytes_;
+  Configuration configuration_;
   std::vector<Table> tables_;
   TableLayouts layouts_;
   std::deque<Replica> replicas_;

@@ -39,6 +39,12 @@ Simulation::Simulation(const Configuration& configuration)
       fill_(configuration_, pool_),
       planner_(configuration.planner),
       sample_counts_(configuration.table_count) {
+  for (std::size_t table = 0; table < configuration.table_count; ++table) {
+    planner_.set_column_sizes(
+        TableId{table},
+        {{kTotalsColumn, configuration.totals_bytes_per_byte},
+         {ColumnId{2}, configuration.packed_bytes_per_byte - configuration.totals_bytes_per_byte}});
+  }
   update_plan();
 }
 
@@ -72,9 +78,12 @@ void Simulation::update_plan() {
   std::vector<PartitionReadCount> counts;
   for (std::size_t table = 0; table < sample_counts_.size(); ++table) {
     for (std::size_t age = 0; age < kMonthCount; ++age) {
-      const std::uint32_t count = std::exchange(sample_counts_[table][age], 0);
+      const auto [count, narrow_count] = std::exchange(sample_counts_[table][age], {});
       const std::size_t month = pool_.get_table(table).end_month - 1 - age;
       if (count > 0) counts.emplace_back(TableId{table}, encode_month(month), count);
+      if (narrow_count > 0)
+        counts.emplace_back(TableId{table}, encode_month(month), narrow_count,
+                            get_column_bit(kTotalsColumn));
     }
   }
   popularity_.record_reads(pool_.get_layouts(), counts, now_);
@@ -136,12 +145,12 @@ void Simulation::run_lookup(TimePoint now) {
   double latency = 0;
   bool is_refused = false;
   for (std::size_t age = lookup.first_age; age < lookup.first_age + lookup.month_count; ++age) {
-    if (is_sampled) ++sample_counts_[lookup.table_index][age];
+    if (is_sampled) ++sample_counts_[lookup.table_index][age][lookup.is_narrow() ? 1 : 0];
     const CellAddress address{lookup.table_index, table.end_month - 1 - age, range_index};
     double partition_latency = 0;
     for (const Unit unit : {Unit::kIndexPage, Unit::kManifest, Unit::kRowGroup}) {
       if (unit < first_unit) continue;
-      const std::optional<double> wait = read_unit(address, lookup.key_fraction, unit, now);
+      const std::optional<double> wait = read_unit(address, lookup, unit, now);
       is_refused |= !wait;
       if (!wait) break;
       partition_latency += *wait;
@@ -154,15 +163,18 @@ void Simulation::run_lookup(TimePoint now) {
                                                       Statistics::kMaxLatencyMilliseconds)]);
 }
 
-std::optional<double> Simulation::read_unit(const CellAddress& address, double key_fraction,
+std::optional<double> Simulation::read_unit(const CellAddress& address, const Lookup& lookup,
                                             Unit unit, TimePoint now) {
   const Cell& cell = pool_.get_cell(address);
   const Content content = unit == Unit::kRowGroup ? Content::kBlocks : Content::kMetadata;
   std::deque<Replica>& replicas = pool_.get_replicas();
   // A second owner that lacks the unit asks the first, which alone reads the store.
   std::size_t owner = cell.owners[0];
+  const bool is_narrow = lookup.is_narrow() && unit == Unit::kRowGroup;
   const auto has_copy = [&](std::size_t index) {
-    return replicas[index].is_alive && cell.is_held(content, index);
+    return replicas[index].is_alive &&
+           (cell.is_held(content, index) ||
+            (is_narrow && cell.is_held(Content::kNarrowColumns, index)));
   };
   if (has_copy(owner)) return 0;
   if (cell.copy_counts[std::to_underlying(Content::kBlocks)] > 1 && has_copy(cell.owners[1]) &&
@@ -171,7 +183,7 @@ std::optional<double> Simulation::read_unit(const CellAddress& address, double k
   }
   if (!replicas[owner].is_alive) owner = cell.owners[1];
   while (!replicas[owner].is_alive) owner = (owner + 1) % replicas.size();
-  if (cell.is_held(content, owner) || key_fraction < cell.staged_fraction) return 0;
+  if (has_copy(owner) || lookup.key_fraction < cell.staged_fraction) return 0;
 
   const Table& table = pool_.get_table(address.table_index);
   const auto [total_bytes, max_unit_bytes] = std::array<std::pair<double, double>, 3>{{
@@ -183,7 +195,7 @@ std::optional<double> Simulation::read_unit(const CellAddress& address, double k
   const double unit_bytes = total_bytes / unit_count;
   const std::array<std::uint64_t, 5> identity = {
       address.table_index, address.month, cell.version, std::to_underlying(unit),
-      static_cast<std::uint64_t>(key_fraction * unit_count)};
+      static_cast<std::uint64_t>(lookup.key_fraction * unit_count)};
   const std::uint64_t key =
       compute_checksum({reinterpret_cast<const char*>(identity.data()), sizeof(identity)}).value;
   if (replicas[owner].demand_cache.read_entry(key)) return 0;

@@ -61,7 +61,7 @@ class Simulation {
   void run_scans();
   void run_lookup(TimePoint now);
   /// Returns the milliseconds that the read waits for the store, or nothing if it is refused.
-  std::optional<double> read_unit(const CellAddress& address, double key_fraction, Unit unit,
+  std::optional<double> read_unit(const CellAddress& address, const Lookup& lookup, Unit unit,
                                   TimePoint now);
   std::optional<double> read_from_store(Replica& replica, double bytes, TimePoint now);
 
@@ -75,8 +75,8 @@ class Simulation {
   std::shared_ptr<const ResidencyPlan> plan_ = std::make_shared<ResidencyPlan>();
   QuotaDivider quota_divider_{configuration_.request_limit};
   bool has_refill_ = true;
-  /// Since the last plan, by table and age.
-  std::vector<std::array<std::uint32_t, kMonthCount>> sample_counts_;
+  /// Since the last plan, by table, age, and `Lookup::is_narrow`.
+  std::vector<std::array<std::array<std::uint32_t, 2>, kMonthCount>> sample_counts_;
   std::size_t lookup_count_ = 0;
   double announced_bytes_per_second_ = 0;
   double staged_fraction_ = 0;

@@ -14,6 +14,8 @@ using Generator = std::mt19937_64;
 
 /// Reads one account in the partitions of the ages [first_age, first_age + month_count).
 struct Lookup {
+  bool is_narrow() const { return month_count > 1; }
+
   std::size_t table_index = 0;
   /// The account's position among the keys of its table, in [0, 1).
   double key_fraction = 0;

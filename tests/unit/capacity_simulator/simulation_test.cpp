@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 Configuration make_reduced_configuration() {
   return {.data_bytes = 625e9,
           .table_count = 20,
+          .packed_bytes_per_byte = 1,
+          .totals_bytes_per_byte = 1,
           .query_rate = 2250,
           .scan_request_rate = 65,
           .request_limit = 440,
@@ -62,6 +64,16 @@ TEST(CapacitySimulation, restores_the_popular_copies_of_a_lost_replica) {
   const FillState state = simulation.get_pool().measure_fill_state();
   EXPECT_EQ(state.popular_fraction, 1);
   EXPECT_GT(state.second_copy_bytes, configuration.data_bytes / 10);
+}
+
+TEST(CapacitySimulation, serves_totals_from_narrow_columns_in_a_small_pool) {
+  Configuration configuration = make_reduced_configuration();
+  configuration.disk_bytes /= 3;
+  Simulation whole(configuration);
+  EXPECT_GT(warm_up(whole).refused_count, 0);
+  configuration.totals_bytes_per_byte = Configuration().totals_bytes_per_byte;
+  Simulation narrow(configuration);
+  EXPECT_EQ(warm_up(narrow).refused_count, 0);
 }
 
 TEST(CapacitySimulation, moves_ranges_to_joining_replicas_without_further_misses) {
