@@ -145,3 +145,20 @@ def test_purge_ends_the_history_of_a_table_that_attach_has_rewritten(connection)
     connection.execute("ALTER TABLE sales PURGE HISTORY")
     with expect_error("22023"):
         connection.execute(query)
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_new_partition_in_an_earlier_schema_hides_a_planned_table(connection, is_prepared):
+    connection.execute(
+        """CREATE SCHEMA IF NOT EXISTS later;
+        DROP TABLE IF EXISTS later.sales_4;
+        CREATE TABLE later.sales_4 (month int, id int, PRIMARY KEY (month, id));
+        SET search_path = public, later"""
+    )
+    insert, query = "INSERT INTO sales_4 VALUES (4, %s)", "SELECT id FROM sales_4 WHERE month = 4"
+    connection.execute(insert, [1], prepare=is_prepared)
+    assert connection.execute(query, prepare=is_prepared).fetchall() == [(1,)]
+    connection.execute("CREATE TABLE public.sales_4 PARTITION OF sales FOR VALUES IN (4)")
+    connection.execute(insert, [2], prepare=is_prepared)
+    assert connection.execute(query, prepare=is_prepared).fetchall() == [(2,)]
+    assert connection.execute("SELECT id FROM later.sales_4").fetchall() == [(1,)]

@@ -8,6 +8,7 @@
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/session/session_state.h"
+#include "sql/query/partition_tables.h"
 
 namespace fenceline {
 
@@ -66,6 +67,9 @@ Task<Result<bool>> PlannedQuery::has_same_definitions(const StatementContext& co
   for (const TableDependency& dependency : plan_->get_table_dependencies()) {
     const TableEntry* entry = find_table(context, dependency.name);
     if (!entry || entry->id != dependency.id) co_return false;
+    // A new partition in an earlier schema hides the table, but has no entry of its own.
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, dependency.name));
+    if (parent) co_return false;
     std::shared_ptr<const TableVersion> table = find_loaded_version(context, *entry);
     if (!table) {
       CO_ASSIGN_OR_RETURN(table, co_await load_version(context, *entry));
