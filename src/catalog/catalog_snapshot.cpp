@@ -4,6 +4,18 @@
 #include <ranges>
 
 namespace fenceline {
+namespace {
+
+/// `old_entry` is null for a new table.
+bool changes_only_rows(const TableChange& change, const TableEntry* old_entry) {
+  if (old_entry == nullptr || !change.new_entry || old_entry->name == kSystemTableName)
+    return false;
+  TableEntry expected = *old_entry;
+  expected.version = change.new_entry->version;
+  return change.new_entry == expected;
+}
+
+}  // namespace
 
 std::vector<QualifiedName> list_relation_names(const TableEntry& entry) {
   std::vector<QualifiedName> names = {entry.name};
@@ -46,6 +58,7 @@ CatalogSnapshot CatalogSnapshot::apply_changes(Lsn lsn,
   // One commit can move a name from one table to another, so all old names go first.
   for (const TableChange& change : changes) {
     const TableEntry* old_entry = find_table(change.id);
+    if (!changes_only_rows(change, old_entry)) next.structure_lsn_ = lsn;
     if (old_entry == nullptr) continue;
     next.by_id_.edit_shard(change.id, by_id_).erase(change.id);
     if (!old_entry->referenced_tables.empty())

@@ -11,10 +11,16 @@
 
 namespace fenceline {
 
+/// Its only row has the users, the schemas and their privileges.
+inline const QualifiedName kSystemTableName{"fenceline", "system_definition"};
+
 /// Every table's entry at one position of the log. Immutable once shared.
 class CatalogSnapshot {
  public:
   Lsn get_lsn() const { return lsn_; }
+  /// Two snapshots of one server with equal results have the same names, definitions, partitions
+  /// and privileges, so they differ only in rows.
+  Lsn get_structure_lsn() const { return structure_lsn_; }
 
   /// Returns the table that has `name`, or that has an index of that name. Null if there is none.
   const TableEntry* find_relation(const QualifiedName& name) const { return by_name_.find(name); }
@@ -71,6 +77,7 @@ class CatalogSnapshot {
   };
 
   Lsn lsn_;
+  Lsn structure_lsn_;
   ShardedMap<QualifiedName> by_name_;
   ShardedMap<TableId> by_id_;
   ShardedMap<TableId> dependents_;

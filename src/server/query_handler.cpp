@@ -98,23 +98,55 @@ void append_description(std::string& output, const std::vector<ResultColumn>& co
 
 }  // namespace
 
+/// A Bind message, and what the connection knows about its statement.
+struct QueryHandler::Binding {
+  const StatementDescription* find_inherited_description() const {
+    // A driver parses an unnamed statement for each execution, but describes it only once.
+    const bool is_inherited =
+        description != nullptr && message.statement_name.empty() &&
+        description->last_inference.declared_types == statement->declared_types;
+    return is_inherited ? description : nullptr;
+  }
+  Status check_types(const PreparedStatement& current) const {
+    const StatementDescription* inherited = find_inherited_description();
+    return check_binary_parameters(
+        message, statement->declared_types,
+        inherited ? inherited->last_inference.parameter_types : statement->parameter_types,
+        current.parameter_types);
+  }
+  bool needs_current_types() const {
+    return needs_type_inference(*statement) ||
+           (description != nullptr && repeats_inferred_type(*statement, *description));
+  }
+
+  BindMessage message;
+  std::shared_ptr<const PreparedStatement> statement;
+  const StatementDescription* description = nullptr;
+  bool is_long = false;
+  /// Set if they have been read with the types of `statement`.
+  std::optional<std::vector<Value>> parameters;
+};
+
 Task<Status> QueryHandler::run() {
   session_.set_client_check([&socket = socket_] { return socket.check_connected(); });
   append_ready();
   while (true) {
-    // As in PostgreSQL, a reader may pause before its Sync, such as between two fetches.
-    const Deadline idle_deadline = is_awaiting_query_ || session_.may_hold_locks()
-                                       ? session_.get_idle_deadline()
-                                       : kNoDeadline;
-    if (socket_.get_input().empty()) session_.pause_statement();
-    const Result<Frame> received =
-        co_await read_frame(add_grace_period(idle_deadline), idle_deadline);
-    if (!received && received.error().code == ErrorCode::kTimeout) {
-      append_fatal_error(output_, "25P03",
-                         "terminating connection due to idle-in-transaction timeout");
-      co_return Status();
+    CO_ASSIGN_OR_RETURN(std::optional<Frame> next_frame, take_frame());
+    if (!next_frame) {
+      // As in PostgreSQL, a reader may pause before its Sync, such as between two fetches.
+      const Deadline idle_deadline = is_awaiting_query_ || session_.may_hold_locks()
+                                         ? session_.get_idle_deadline()
+                                         : kNoDeadline;
+      if (socket_.get_input().empty()) session_.pause_statement();
+      Result<Frame> received = co_await read_frame(add_grace_period(idle_deadline), idle_deadline);
+      if (!received && received.error().code == ErrorCode::kTimeout) {
+        append_fatal_error(output_, "25P03",
+                           "terminating connection due to idle-in-transaction timeout");
+        co_return Status();
+      }
+      CO_ASSIGN_OR_RETURN(next_frame, std::move(received));
     }
-    CO_ASSIGN_OR_RETURN(const Frame frame, received);
+    const Frame& frame = *next_frame;
     // The remaining requests of a lost client do not run.
     if (is_time_slice_over()) co_await yield_time_slice();
     if (frame.type == 'X' || !socket_.is_open() || !activity_.begin_message()) co_return Status();
@@ -133,7 +165,8 @@ Task<Status> QueryHandler::run() {
     }
     Status status = frame_status_;
     try {
-      if (status) status = co_await handle_message(frame);
+      if (Continuation rest = status ? handle_message(frame) : Continuation(); rest.is_pending())
+        status = co_await std::move(rest).take_task();
     } catch (...) {
       status = translate_current_exception();
     }
@@ -174,19 +207,23 @@ Result<std::optional<Frame>> QueryHandler::find_next_frame() {
   return Frame{'d', body, header_size + body.size()};
 }
 
-Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline, Deadline wake_time) {
+Result<std::optional<Frame>> QueryHandler::take_frame() {
   frame_status_ = {};
+  Result<std::optional<Frame>> frame = find_next_frame();
+  if (!frame) {
+    // The stream cannot be resynchronized, so the connection ends.
+    append_error(output_, frame.error(), true);
+    frame = make_error(ErrorCode::kConnectionFailure, "{}", frame.error().message);
+  } else if (*frame) {
+    socket_.consume_input((*frame)->size);
+  }
+  return frame;
+}
+
+Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline, Deadline wake_time) {
   while (true) {
-    const Result<std::optional<Frame>> frame = find_next_frame();
-    if (!frame) {
-      // The stream cannot be resynchronized, so the connection ends.
-      append_error(output_, frame.error(), true);
-      co_return make_error(ErrorCode::kConnectionFailure, "{}", frame.error().message);
-    }
-    if (*frame) {
-      socket_.consume_input((*frame)->size);
-      co_return **frame;
-    }
+    CO_ASSIGN_OR_RETURN(const std::optional<Frame> frame, take_frame());
+    if (frame) co_return *frame;
     socket_.set_deadline(std::min(deadline, add_grace_period(session_.get_reply_deadline())));
     CO_RETURN_IF_ERROR(co_await socket_.flush());
     socket_.set_deadline(deadline);
@@ -212,7 +249,12 @@ Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline, Deadline wake_ti
   }
 }
 
-Task<Status> QueryHandler::handle_message(const Frame& frame) {
+Continuation QueryHandler::finish_implicit_transaction() {
+  if (session_.try_finish_implicit_transaction()) return {};
+  return session_.finish_implicit_transaction();
+}
+
+Continuation QueryHandler::handle_message(const Frame& frame) {
   switch (frame.type) {
     case 'Q':
       return run_simple_query(frame.body);
@@ -225,12 +267,12 @@ Task<Status> QueryHandler::handle_message(const Frame& frame) {
     case 'E':
       return execute_portal(frame.body);
     case 'C':
-      return make_ready_task(close_target(frame.body));
+      return close_target(frame.body);
     case 'S':
-      return session_.finish_implicit_transaction();
+      return finish_implicit_transaction();
     case 'F':
-      return make_ready_task(Status(make_error(ErrorCode::kFeatureNotSupported,
-                                               "the function call message is not supported")));
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "the function call message is not supported");
     default:
       return flush_output(add_grace_period(session_.get_reply_deadline()));
   }
@@ -292,22 +334,28 @@ Task<Status> QueryHandler::check_syntax(std::string_view sql,
 Task<Status> QueryHandler::run_statements(std::string_view sql,
                                           std::span<const std::string_view> statements) {
   for (const std::string_view& statement_text : statements) {
-    auto statement = co_await session_.prepare(statement_text, std::vector<DataType>());
-    if (!statement) co_return locate_error(statement.error(), sql, statement_text);
-    CO_RETURN_IF_ERROR(check_not_draining(**statement));
-    if (!(*statement)->parameter_types.empty()) {
+    auto statement = session_.try_prepare(statement_text, {});
+    if (!statement) {
+      auto prepared = co_await session_.prepare(statement_text, std::vector<DataType>());
+      if (!prepared) co_return locate_error(prepared.error(), sql, statement_text);
+      statement = *std::move(prepared);
+    }
+    CO_RETURN_IF_ERROR(check_not_draining(*statement));
+    if (!statement->parameter_types.empty()) {
       co_return make_error(ErrorCode::kUndefinedParameter, "there is no parameter $1");
     }
-    CO_ASSIGN_OR_RETURN(const auto portal,
-                        co_await session_.bind(*std::move(statement), std::vector<Value>()));
+    std::vector<Value> parameters;
+    std::shared_ptr<Portal> portal = session_.try_bind(*statement, parameters);
+    if (!portal) {
+      CO_ASSIGN_OR_RETURN(portal,
+                          co_await session_.bind(std::move(statement), std::move(parameters)));
+    }
     if (!portal->get_result_columns().empty()) {
       append_row_description(output_, portal->get_result_columns(), get_result_formats(*portal));
     }
-    CO_ASSIGN_OR_RETURN(const auto tag, co_await run_portal(*portal, Portal::kAllRows));
-    if (&statement_text == &statements.back())
-      CO_RETURN_IF_ERROR(co_await session_.finish_implicit_transaction());
-    append_completion(*tag);
-    if (&statement_text != &statements.back()) CO_RETURN_IF_ERROR(co_await flush_and_yield());
+    const bool is_last = &statement_text == &statements.back();
+    CO_RETURN_IF_ERROR(co_await run_portal(std::move(portal), Portal::kAllRows, is_last));
+    if (!is_last) CO_RETURN_IF_ERROR(co_await flush_and_yield());
   }
   co_return Status();
 }
@@ -324,69 +372,90 @@ std::unexpected<Error> QueryHandler::make_changed_result_error(std::string_view 
   return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
 }
 
-Task<Status> QueryHandler::parse_statement(std::string_view body) {
-  CO_ASSIGN_OR_RETURN(const ParseMessage message, decode_parse(body));
+Continuation QueryHandler::parse_statement(std::string_view body) {
+  ASSIGN_OR_RETURN(const ParseMessage message, decode_parse(body));
   std::vector<DataType> types;
   for (const std::uint32_t oid : message.parameter_oids) {
     const std::optional<DataType> type = oid == 0 ? DataType() : find_type_by_oid(oid);
     if (!type)
-      co_return make_error(ErrorCode::kFeatureNotSupported,
-                           "parameter type oid={} is not supported", oid);
+      return make_error(ErrorCode::kFeatureNotSupported, "parameter type oid={} is not supported",
+                        oid);
     types.push_back(*type);
   }
   if (message.statement_name.empty()) session_.close_statement("");
   activity_.show_query(message.sql);
-  CO_ASSIGN_OR_RETURN(auto statement, co_await session_.prepare(message.sql, std::move(types)));
-  activity_.show_statement(statement->label);
-  CO_RETURN_IF_ERROR(session_.add_statement(message.statement_name, std::move(statement)));
-  constexpr std::size_t kMaxBlockStatementCount = 10'000;
-  if (!message.statement_name.empty() &&
-      session_.get_transaction_status() != TransactionStatus::kIdle &&
-      block_statements_.size() < kMaxBlockStatementCount) {
-    block_statements_.insert(absl::HashOf(message.statement_name));
-  }
-  append_empty_message(output_, EmptyMessage::kParseComplete);
-  co_return Status();
+  if (auto statement = session_.try_prepare(message.sql, types))
+    return add_statement(message.statement_name, std::move(statement));
+  return prepare_statement(message.statement_name, message.sql, std::move(types));
 }
 
-Task<Status> QueryHandler::bind_portal(std::string_view body) {
-  CO_ASSIGN_OR_RETURN(const BindMessage message, decode_bind(body));
-  CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(message.statement_name));
+Task<Status> QueryHandler::prepare_statement(std::string_view name, std::string_view sql,
+                                             std::vector<DataType> types) {
+  CO_ASSIGN_OR_RETURN(auto statement, co_await session_.prepare(sql, std::move(types)));
+  co_return add_statement(name, std::move(statement));
+}
+
+Status QueryHandler::add_statement(std::string_view name,
+                                   std::shared_ptr<const PreparedStatement> statement) {
   activity_.show_statement(statement->label);
-  CO_RETURN_IF_ERROR(check_not_draining(*statement));
+  RETURN_IF_ERROR(session_.add_statement(name, std::move(statement)));
+  constexpr std::size_t kMaxBlockStatementCount = 10'000;
+  if (!name.empty() && session_.get_transaction_status() != TransactionStatus::kIdle &&
+      block_statements_.size() < kMaxBlockStatementCount) {
+    block_statements_.insert(absl::HashOf(name));
+  }
+  append_empty_message(output_, EmptyMessage::kParseComplete);
+  return {};
+}
+
+Continuation QueryHandler::bind_portal(std::string_view body) {
+  ASSIGN_OR_RETURN(BindMessage message, decode_bind(body));
+  ASSIGN_OR_RETURN(auto statement, session_.find_statement(message.statement_name));
+  activity_.show_statement(statement->label);
+  RETURN_IF_ERROR(check_not_draining(*statement));
   if (message.parameters.size() != statement->parameter_types.size()) {
-    co_return make_error(
+    return make_error(
         ErrorCode::kProtocolViolation,
         "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
         message.parameters.size(), message.statement_name, statement->parameter_types.size());
   }
   const StatementDescription* description = descriptions_.find_description(statement->sql);
-  // A driver parses an unnamed statement for each execution, but describes it only once.
-  const bool inherits_description =
-      description != nullptr && message.statement_name.empty() &&
-      description->last_inference.declared_types == statement->declared_types;
-  const std::vector<DataType>& client_types = inherits_description
-                                                  ? description->last_inference.parameter_types
-                                                  : statement->parameter_types;
+  Binding binding{std::move(message), std::move(statement), description,
+                  body.size() > kMaxInlineMessageSize};
+  if (!binding.is_long && !binding.needs_current_types()) {
+    RETURN_IF_ERROR(binding.check_types(*binding.statement));
+    Result<std::vector<Value>> parameters = read_parameters(binding, *binding.statement);
+    if (const auto portal =
+            parameters ? session_.try_bind(*binding.statement, *parameters) : nullptr)
+      return add_portal(binding, portal);
+    if (parameters) binding.parameters = *std::move(parameters);
+  }
+  return complete_binding(std::move(binding));
+}
 
+Result<std::vector<Value>> QueryHandler::read_parameters(const Binding& binding,
+                                                         const PreparedStatement& current) const {
+  return call_guarded("parameters", nullptr, [&] {
+    return parse_parameters(binding.message, current.parameter_types,
+                            session_.get_format_options());
+  });
+}
+
+Task<Status> QueryHandler::complete_binding(Binding binding) {
+  const std::shared_ptr<const PreparedStatement>& statement = binding.statement;
   // See parameter_binding.h. If a statement turns out to be outdated, a second iteration follows.
-  bool infers_types = needs_type_inference(*statement) ||
-                      (description != nullptr && repeats_inferred_type(*statement, *description));
-  for (;; infers_types = true) {
+  for (bool infers_types = binding.needs_current_types();; infers_types = true) {
     std::shared_ptr<const PreparedStatement> current = statement;
     if (infers_types) {
-      CO_ASSIGN_OR_RETURN(current,
-                          co_await prepare_with_current_types(session_, *statement, description));
+      CO_ASSIGN_OR_RETURN(
+          current, co_await prepare_with_current_types(session_, *statement, binding.description));
     }
-    CO_RETURN_IF_ERROR(check_binary_parameters(message, statement->declared_types, client_types,
-                                               current->parameter_types));
-    const auto parse = [&] {
-      return call_guarded("parameters", nullptr, [&] {
-        return parse_parameters(message, current->parameter_types, session_.get_format_options());
-      });
-    };
+    CO_RETURN_IF_ERROR(binding.check_types(*current));
+    const auto parse = [&] { return read_parameters(binding, *current); };
     Result<std::vector<Value>> parameters;
-    if (body.size() > kMaxInlineMessageSize) {
+    if (binding.parameters && !infers_types) {
+      parameters = *std::exchange(binding.parameters, std::nullopt);
+    } else if (binding.is_long) {
       parameters = co_await run_on(runtime_.get_compute_executor(), parse);
     } else {
       parameters = parse();
@@ -395,20 +464,18 @@ Task<Status> QueryHandler::bind_portal(std::string_view body) {
     if (!parameters && !infers_types) continue;
     if (!parameters) co_return std::unexpected(std::move(parameters).error());
     auto portal = co_await session_.bind(std::move(current), *std::move(parameters));
-    if (portal)
-      co_return add_portal(message, *statement, inherits_description ? description : nullptr,
-                           *portal);
+    if (portal) co_return add_portal(binding, *portal);
     if (infers_types || !needs_type_inference(*statement))
       co_return std::unexpected(std::move(portal).error());
   }
 }
 
-Status QueryHandler::add_portal(const BindMessage& message, const PreparedStatement& statement,
-                                const StatementDescription* description,
-                                const std::shared_ptr<Portal>& portal) {
+Status QueryHandler::add_portal(const Binding& binding, const std::shared_ptr<Portal>& portal) {
+  const BindMessage& message = binding.message;
+  const StatementDescription* description = binding.find_inherited_description();
   const std::vector<ResultColumn>& columns = portal->get_result_columns();
   // New columns are safe only for a client that describes the portal before it executes it.
-  if (columns != statement.result_columns) {
+  if (columns != binding.statement->result_columns) {
     portal->description_status =
         make_changed_result_error(message.statement_name, message.portal_name);
     if (!message.result_formats.covers(columns.size()) || !message.portal_name.empty())
@@ -429,19 +496,23 @@ Status QueryHandler::add_portal(const BindMessage& message, const PreparedStatem
   return {};
 }
 
-Task<Status> QueryHandler::describe_target(std::string_view body) {
-  CO_ASSIGN_OR_RETURN(const TargetMessage target, decode_target(body));
+Continuation QueryHandler::describe_target(std::string_view body) {
+  ASSIGN_OR_RETURN(const TargetMessage target, decode_target(body));
   if (target.is_portal) {
-    CO_ASSIGN_OR_RETURN(const auto portal, session_.find_portal(target.name));
+    ASSIGN_OR_RETURN(const auto portal, session_.find_portal(target.name));
     portal->description_status = {};
     append_description(output_, portal->get_result_columns(), get_result_formats(*portal));
-    co_return Status();
+    return {};
   }
-  CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(target.name));
+  return describe_statement(target.name);
+}
+
+Task<Status> QueryHandler::describe_statement(std::string_view name) {
+  CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(name));
   if (!statement->result_columns.empty()) {
     const auto columns = co_await session_.describe_result(statement);
     if (!columns && !needs_type_inference(*statement)) co_return std::unexpected(columns.error());
-    if (columns != statement->result_columns) co_return make_changed_result_error(target.name, "");
+    if (columns != statement->result_columns) co_return make_changed_result_error(name, "");
   }
   CO_RETURN_IF_ERROR(descriptions_.record_description(*statement));
   append_parameter_description(output_, statement->parameter_types);
@@ -449,20 +520,17 @@ Task<Status> QueryHandler::describe_target(std::string_view body) {
   co_return Status();
 }
 
-Task<Status> QueryHandler::execute_portal(std::string_view body) {
-  CO_ASSIGN_OR_RETURN(const ExecuteMessage message, decode_execute(body));
-  CO_ASSIGN_OR_RETURN(const auto portal, session_.find_portal(message.portal_name));
+Continuation QueryHandler::execute_portal(std::string_view body) {
+  ASSIGN_OR_RETURN(const ExecuteMessage message, decode_execute(body));
+  ASSIGN_OR_RETURN(auto portal, session_.find_portal(message.portal_name));
   activity_.show_statement(portal->label);
-  CO_RETURN_IF_ERROR(portal->description_status);
+  RETURN_IF_ERROR(portal->description_status);
   const std::size_t max_row_count =
       message.max_row_count == 0 ? Portal::kAllRows : message.max_row_count;
   // In a failed block, the portal reports that state instead.
   if (session_.get_transaction_status() != TransactionStatus::kFailed)
-    CO_RETURN_IF_ERROR(portal->begin_run());
-  CO_ASSIGN_OR_RETURN(const auto tag, co_await run_portal(*portal, max_row_count));
-  if (!portal->get_result_columns().empty() || tag == "") portal->allow_next_run();
-  tag ? append_completion(*tag) : append_empty_message(output_, EmptyMessage::kPortalSuspended);
-  co_return Status();
+    RETURN_IF_ERROR(portal->begin_run());
+  return run_portal(std::move(portal), max_row_count, false);
 }
 
 Status QueryHandler::close_target(std::string_view body) {
@@ -472,8 +540,9 @@ Status QueryHandler::close_target(std::string_view body) {
   return {};
 }
 
-Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal,
-                                                                  std::size_t max_row_count) {
+Task<Status> QueryHandler::run_portal(std::shared_ptr<Portal> shared_portal,
+                                      std::size_t max_row_count, bool ends_query) {
+  Portal& portal = *shared_portal;
   static auto& statement_count = get_counter("fenceline_statements_total", "Statements executed");
   statement_count.Increment();
   activity_.begin_execution(portal);
@@ -483,8 +552,11 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
     if (row_count == max_row_count) {
       portal.release_sent_rows();
       activity_.suspend_execution(portal, row_count);
-      co_return std::nullopt;
+      if (!portal.get_result_columns().empty()) portal.allow_next_run();
+      append_empty_message(output_, EmptyMessage::kPortalSuspended);
+      co_return Status();
     }
+    if (row_count > 0 && !activity_.is_terminated() && portal.try_finish()) break;
     CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch,
                         co_await activity_.fetch_batch(portal, max_row_count - row_count));
     if (!batch) break;
@@ -505,7 +577,11 @@ Task<Result<std::optional<std::string>>> QueryHandler::run_portal(Portal& portal
     Task<Status> copy = is_input ? receive_copy_data(*transfer) : send_copy_data(*transfer);
     CO_RETURN_IF_ERROR(co_await std::move(copy));
   }
-  co_return activity_.complete_execution(portal, row_count);
+  const std::string tag = activity_.complete_execution(portal, row_count);
+  if (!portal.get_result_columns().empty() || tag.empty()) portal.allow_next_run();
+  if (ends_query) CO_COMPLETE(finish_implicit_transaction());
+  append_completion(tag);
+  co_return Status();
 }
 
 Task<Status> QueryHandler::send_large_batch(Portal& portal, const FormatCodes& formats,

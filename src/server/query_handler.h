@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "common/continuation.h"
 #include "common/runtime.h"
 #include "pgwire/frontend_messages.h"
 #include "server/client_monitor.h"
@@ -39,29 +40,43 @@ class QueryHandler {
   bool is_idle() const { return is_idle_; }
 
  private:
+  struct Binding;
+
   /// Returns a CopyData message in the parts in which it arrives, so that it needs no memory.
   Result<std::optional<pgwire::Frame>> find_next_frame();
+  /// The part of `read_frame` that does not wait. Returns nothing if the input has no frame.
+  Result<std::optional<pgwire::Frame>> take_frame();
   /// Sets `frame_status_`. The frame is valid until the next call. Waiting past `deadline` ends the
   /// connection. Errors: kTimeout at `wake_time`, after which the call can be repeated.
   Task<Result<pgwire::Frame>> read_frame(Deadline deadline, Deadline wake_time);
-  Task<Status> handle_message(const pgwire::Frame& frame);
+  Continuation handle_message(const pgwire::Frame& frame);
   Task<Status> run_simple_query(std::string_view body);
   /// `statements` are parts of `sql`.
   Task<Status> check_syntax(std::string_view sql, std::span<const std::string_view> statements);
   Task<Status> run_statements(std::string_view sql, std::span<const std::string_view> statements);
-  Task<Status> parse_statement(std::string_view body);
-  Task<Status> bind_portal(std::string_view body);
-  /// Adds `portal` to the session. `description` is null unless it applies to `statement`.
-  Status add_portal(const pgwire::BindMessage& message, const PreparedStatement& statement,
-                    const StatementDescription* description, const std::shared_ptr<Portal>& portal);
-  Task<Status> describe_target(std::string_view body);
-  Task<Status> execute_portal(std::string_view body);
+  Continuation parse_statement(std::string_view body);
+  Task<Status> prepare_statement(std::string_view name, std::string_view sql,
+                                 std::vector<DataType> types);
+  Status add_statement(std::string_view name, std::shared_ptr<const PreparedStatement> statement);
+  Continuation bind_portal(std::string_view body);
+  /// The cases of `bind_portal` that wait, plan or fail.
+  Task<Status> complete_binding(Binding binding);
+  /// `current` is the statement of `binding`, or that with the current types.
+  Result<std::vector<Value>> read_parameters(const Binding& binding,
+                                             const PreparedStatement& current) const;
+  Status add_portal(const Binding& binding, const std::shared_ptr<Portal>& portal);
+  Continuation describe_target(std::string_view body);
+  Task<Status> describe_statement(std::string_view name);
+  Continuation finish_implicit_transaction();
+  Continuation execute_portal(std::string_view body);
   Status close_target(std::string_view body);
   std::unexpected<Error> make_changed_result_error(std::string_view statement_name,
                                                    std::string_view portal_name) const;
 
-  /// Sends rows, and returns the command tag, or nothing if `max_row_count` suspended the portal.
-  Task<Result<std::optional<std::string>>> run_portal(Portal& portal, std::size_t max_row_count);
+  /// Sends up to `max_row_count` rows, and the message that follows them. If `ends_query`, an
+  /// implicit transaction commits before that message.
+  Task<Status> run_portal(std::shared_ptr<Portal> shared_portal, std::size_t max_row_count,
+                          bool ends_query);
   /// For a batch that is too large to encode in one step.
   Task<Status> send_large_batch(Portal& portal, const pgwire::FormatCodes& formats, RowBatch batch);
   /// Encodes `batch` on a compute thread, and charges `memory`, or the session if that is null.

@@ -59,7 +59,7 @@ Task<Status> Execution::run_step(const Aggregation& step, PlanRun& run) {
   using enum Aggregation::Frame;
   const PlanRows rows = std::exchange(run.rows, {});
   SortedRows sorted{rows, step.keys};
-  CO_RETURN_IF_ERROR(co_await sort_rows(sorted));
+  CO_COMPLETE(sort_rows(sorted));
   std::vector<Accumulator> accumulators(step.aggregates.size());
   const auto compute_values = [&](std::span<const Datum> keys) {
     const std::span<Datum> values = allocate<Datum>(keys.size() + accumulators.size());
@@ -79,7 +79,7 @@ Task<Status> Execution::run_step(const Aggregation& step, PlanRun& run) {
     while (has_empty_groups && run.rows.size() < end)
       append_row(run.inputs[run.rows.size()], empty_group);
   };
-  CO_RETURN_IF_ERROR(co_await process_all(rows.size(), [&](std::size_t position) {
+  CO_COMPLETE(process_all(rows.size(), [&](std::size_t position) {
     const PlanRow& row = rows[sorted.order[position]];
     const auto weight =
         static_cast<std::int64_t>(step.weight ? step.weight->evaluate(row.row, *this).number : 1);

@@ -5,18 +5,20 @@
 #include <numeric>
 #include <ranges>
 
+#include "catalog/catalog_snapshot.h"
 #include "common/time_slice.h"
 #include "sql/query/name_resolution.h"
 
 namespace fenceline::lookup {
 namespace {
 
-/// About 30 microseconds of `Evaluation::work_count`.
-constexpr std::size_t kWorkPerClockRead = 4096;
 /// The rows that are sorted at once, before such runs are merged.
 constexpr std::size_t kSortRunSize = 1024;
 /// If a limited access has read too few rows, the plan runs again with this many times more.
 constexpr std::size_t kReadLimitGrowth = 4;
+/// These two bound the copy of a column, which cannot yield.
+constexpr std::size_t kMaxCopiedRowCount = 1024;
+constexpr std::size_t kMaxCopiedSize = 64 << 10;
 
 /// Returns `rows` as the inputs of a nested plan.
 PlanRows make_inputs(std::span<const PlanRow> rows) {
@@ -75,51 +77,57 @@ std::weak_ordering SortedRows::compare_rows(std::size_t left, std::size_t right,
   return std::weak_ordering::equivalent;
 }
 
-Task<Status> Execution::process_all(std::size_t count,
-                                    absl::FunctionRef<void(std::size_t)> process) {
-  for (std::size_t index = 0; index < count; ++index) {
-    process(index);
-    if (++work_count < kWorkPerClockRead) continue;
-    work_count = 0;
+Task<Status> Execution::process_in_slices(std::size_t first, std::size_t end,
+                                          absl::AnyInvocable<void(std::size_t)> process) {
+  for (std::size_t index = first; index < end || work_count >= kWorkPerClockRead;) {
     CO_RETURN_IF_ERROR(usage.reserve_memory(0));
-    if (!is_time_slice_over()) continue;
-    co_await yield_time_slice();
-    CO_RETURN_IF_ERROR(context.check_interrupts());
+    if (is_time_slice_over()) {
+      co_await yield_time_slice();
+      CO_RETURN_IF_ERROR(context.check_interrupts());
+    }
+    for (work_count = 0; index < end && work_count < kWorkPerClockRead; ++work_count)
+      process(index++);
   }
   co_return usage.reserve_memory(0);
 }
 
-Task<Status> Execution::sort_rows(SortedRows& sorted) {
-  const std::size_t row_count = sorted.rows.size();
-  const std::size_t key_count = sorted.keys.size();
-  sorted.values = allocate<Datum>(row_count * key_count);
-  const std::span order = sorted.order = allocate<std::uint32_t>(row_count);
-  const auto precedes = [&](std::size_t left, std::size_t right) {
-    ++work_count;
-    return std::is_lt(sorted.compare_rows(left, right, key_count));
-  };
-  bool is_sorted = true;
-  CO_RETURN_IF_ERROR(co_await process_all(row_count, [&](std::size_t index) {
+Continuation Execution::sort_rows(SortedRows& sorted) {
+  sorted.values = allocate<Datum>(sorted.rows.size() * sorted.keys.size());
+  sorted.order = allocate<std::uint32_t>(sorted.rows.size());
+  const auto evaluate_keys = [this, &sorted](std::size_t index) {
+    const std::size_t key_count = sorted.keys.size();
     for (std::size_t key = 0; key < key_count; ++key)
       sorted.values[index * key_count + key] =
           sorted.keys[key].expression.evaluate(sorted.rows[index].row, *this);
-    order[index] = static_cast<std::uint32_t>(index);
-    is_sorted = is_sorted && (index == 0 || !precedes(index, index - 1));
-  }));
-  const auto get_position = [&](std::size_t index) {
-    return order.data() + std::min(index, row_count);
+    sorted.order[index] = static_cast<std::uint32_t>(index);
+    sorted.was_sorted =
+        sorted.was_sorted &&
+        (index == 0 || std::is_gteq(sorted.compare_rows(index, index - 1, key_count)));
   };
-  for (std::size_t size = kSortRunSize; !is_sorted; size *= 2) {
-    CO_RETURN_IF_ERROR(co_await process_all((row_count + size - 1) / size, [&](std::size_t run) {
+  return process_all(sorted.rows.size(), evaluate_keys).continue_with([this, &sorted] {
+    return sorted.was_sorted ? Continuation() : sort_order(sorted);
+  });
+}
+
+Task<Status> Execution::sort_order(SortedRows& sorted) {
+  const std::size_t row_count = sorted.rows.size();
+  const auto precedes = [&](std::size_t left, std::size_t right) {
+    ++work_count;
+    return std::is_lt(sorted.compare_rows(left, right, sorted.keys.size()));
+  };
+  const auto get_position = [&](std::size_t index) {
+    return sorted.order.data() + std::min(index, row_count);
+  };
+  for (std::size_t size = kSortRunSize;; size *= 2) {
+    CO_COMPLETE(process_all((row_count + size - 1) / size, [&](std::size_t run) {
       std::uint32_t* const first = get_position(run * size);
       if (size == kSortRunSize)
         return std::stable_sort(first, get_position((run + 1) * size), precedes);
       std::inplace_merge(first, get_position(run * size + size / 2), get_position((run + 1) * size),
                          precedes);
     }));
-    is_sorted = size >= row_count;
+    if (size >= row_count) co_return Status();
   }
-  co_return Status();
 }
 
 Task<Status> Execution::run_step(const Step& step, PlanRun& run) {
@@ -128,7 +136,7 @@ Task<Status> Execution::run_step(const Step& step, PlanRun& run) {
 
 Task<Status> Execution::run_step(const Filter& step, PlanRun& run) {
   std::size_t kept_count = 0;
-  CO_RETURN_IF_ERROR(co_await process_all(run.rows.size(), [&](std::size_t index) {
+  CO_COMPLETE(process_all(run.rows.size(), [&](std::size_t index) {
     if (step.condition.evaluate(run.rows[index].row, *this).is_true())
       run.rows[kept_count++] = run.rows[index];
   }));
@@ -142,14 +150,15 @@ Task<Status> Execution::run_step(const Branches& step, PlanRun& run) {
   std::vector<PlanRows> results(step.plans.size());
   for (auto&& [plan, rows] : std::views::zip(step.plans, results))
     CO_RETURN_IF_ERROR(co_await run_plan(plan, inputs, rows));
-  co_return co_await process_all(outer.size(), [&](std::size_t input) {
+  CO_COMPLETE(process_all(outer.size(), [&](std::size_t input) {
     const std::size_t start = run.rows.size();
     for (const PlanRows& rows : results) {
       for (const PlanRow& match : find_rows(rows, input))
         run.rows.push_back({match.row, outer[input].input});
     }
     if (step.is_outer && run.rows.size() == start) run.rows.push_back(outer[input]);
-  });
+  }));
+  co_return Status();
 }
 
 const Row* Execution::choose_row(const Subquery& step, const Row* row,
@@ -173,7 +182,7 @@ const Row* Execution::choose_row(const Subquery& step, const Row* row,
 Task<Status> Execution::run_step(const Subquery& step, PlanRun& run) {
   const PlanRows outer = std::exchange(run.rows, {});
   SortedRows sorted{outer, step.variables, true};
-  CO_RETURN_IF_ERROR(co_await sort_rows(sorted));
+  CO_COMPLETE(sort_rows(sorted));
   PlanRows inputs;
   const std::span input_indexes = allocate<std::size_t>(outer.size());
   for (std::size_t position = 0; position < outer.size(); ++position) {
@@ -186,14 +195,14 @@ Task<Status> Execution::run_step(const Subquery& step, PlanRun& run) {
   for (const Plan& plan : step.plans) {
     PlanRows rows;
     CO_RETURN_IF_ERROR(co_await run_plan(plan, inputs, rows));
-    CO_RETURN_IF_ERROR(co_await process_all(rows.size(), [&](std::size_t index) {
+    CO_COMPLETE(process_all(rows.size(), [&](std::size_t index) {
       const std::span<Datum> values = allocate<Datum>(plan.outputs.size());
       for (auto&& [value, output] : std::views::zip(values, plan.outputs))
         value = output.evaluate(rows[index].row, *this);
       results[rows[index].input].push_back(values.data());
     }));
   }
-  co_return co_await process_all(outer.size(), [&](std::size_t index) {
+  CO_COMPLETE(process_all(outer.size(), [&](std::size_t index) {
     const auto& [row, input] = outer[index];
     const std::span<const Datum* const> matches = results[input_indexes[index]];
     if (step.kind != Subquery::Kind::kJoin)
@@ -202,12 +211,13 @@ Task<Status> Execution::run_step(const Subquery& step, PlanRun& run) {
     for (const Datum* values : matches)
       run.rows.push_back(
           {add_row({.previous = row, .source = step.source, .values = values}), input});
-  });
+  }));
+  co_return Status();
 }
 
 Task<Status> Execution::run_step(const Unnest& step, PlanRun& run) {
   const PlanRows outer = std::exchange(run.rows, {});
-  co_return co_await process_all(outer.size(), [&](std::size_t index) {
+  CO_COMPLETE(process_all(outer.size(), [&](std::size_t index) {
     const Datum array = step.array.evaluate(outer[index].row, *this);
     if (array.is_null()) return;
     count_rows(array.elements.size());
@@ -218,13 +228,14 @@ Task<Status> Execution::run_step(const Unnest& step, PlanRun& run) {
           {add_row({.previous = outer[index].row, .source = step.source, .values = values.data()}),
            outer[index].input});
     }
-  });
+  }));
+  co_return Status();
 }
 
 Task<Status> Execution::run_step(const Sort& step, PlanRun& run) {
   const PlanRows rows = std::exchange(run.rows, {});
   SortedRows sorted{rows, step.keys};
-  CO_RETURN_IF_ERROR(co_await sort_rows(sorted));
+  CO_COMPLETE(sort_rows(sorted));
   std::span<std::uint32_t> order = sorted.order;
   if (step.removes_duplicates) {
     const auto is_duplicate = [&](std::size_t left, std::size_t right) {
@@ -255,7 +266,7 @@ std::size_t Execution::evaluate_count(const std::optional<Expression>& count,
 }
 
 Task<Status> Execution::run_plan(const Plan& plan, std::span<const PlanRow> inputs,
-                                 PlanRows& result) {
+                                 PlanRows& output) {
   const std::size_t offset = evaluate_count(plan.offset, 0);
   const std::size_t limit = evaluate_count(plan.limit, std::numeric_limits<std::int64_t>::max());
   if (inputs.empty() || limit == 0) co_return Status();
@@ -282,40 +293,99 @@ Task<Status> Execution::run_plan(const Plan& plan, std::span<const PlanRow> inpu
     });
   }
   for (const Step& step : plan.output_steps) CO_RETURN_IF_ERROR(co_await run_step(step, run));
-  result = std::move(run.rows);
+  output = std::move(run.rows);
   co_return Status();
 }
 
-Task<Result<std::optional<RowBatch>>> Execution::compute_result(
-    std::span<const Value> parameters, std::span<const DataType> parameter_types,
-    std::span<const ResultColumn> columns) {
-  for (const TableDependency& table : plan_.tables) {
-    CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, table.name));
-    if (tables_.emplace_back(find_loaded_version(context, *entry))) continue;
-    CO_ASSIGN_OR_RETURN(tables_.back(), co_await load_version(context, *entry));
+Result<const TableEntry*> Execution::resolve_entry(const TableDependency& table) const {
+  // The name resolves to this ID for as long as the plan is started; see `QueryPlan`.
+  if (!context.transaction && !context.past_tables) {
+    if (const TableEntry* entry = context.snapshot->find_table(table.id)) return entry;
   }
-  statistics_.resize(tables_.size());
+  return resolve_table(context, table.name);
+}
+
+Task<Status> Execution::load_tables() {
+  while (tables_.size() < plan_.tables.size()) {
+    CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_entry(plan_.tables[tables_.size()]));
+    CO_ASSIGN_OR_RETURN(auto version, co_await load_version(context, *entry));
+    tables_.push_back(std::move(version));
+  }
+  co_return Status();
+}
+
+Continuation Execution::bind_parameters(std::span<const Value> parameters,
+                                        std::span<const DataType> parameter_types) {
+  for (const TableDependency& table : plan_.tables) {
+    ASSIGN_OR_RETURN(const TableEntry* entry, resolve_entry(table));
+    auto version = find_loaded_version(context, *entry);
+    if (!version) break;
+    tables_.push_back(std::move(version));
+  }
+  statistics_.resize(plan_.tables.size());
   constants = allocate<Datum>(parameters.size() + plan_.constants.size());
-  auto constant = constants.begin();
+  Datum* constant = constants.data();
   for (const auto& [value, type] : std::views::zip(parameters, parameter_types))
     *constant++ = type.is_array ? copy_value(value, type) : to_datum(value, type);
-  if (!plan_.constants.empty())
-    CO_RETURN_IF_ERROR(co_await process_all(plan_.constants.size(), [&](std::size_t index) {
-      *constant++ = plan_.constants[index].evaluate(nullptr, *this);
-    }));
+  const auto evaluate_constant = [this, constant](std::size_t index) {
+    constant[index] = plan_.constants[index].evaluate(nullptr, *this);
+  };
+  return process_all(plan_.constants.size(), evaluate_constant).continue_with([this] {
+    return tables_.size() < plan_.tables.size() ? load_tables() : Continuation();
+  });
+}
 
-  PlanRows rows;
-  const PlanRow input;
-  CO_RETURN_IF_ERROR(co_await run_plan(plan_.root, {&input, 1}, rows));
-  if (rows.empty()) co_return std::nullopt;
-  if (auto shared = share_columns(plan_.root.outputs, columns, rows)) co_return shared;
+Continuation Execution::compute_result(std::span<const ResultColumn> columns) {
+  if (rows_.empty()) return {};
+  result = share_columns(plan_.root.outputs, columns, rows_);
+  return result ? Continuation() : evaluate_outputs(columns);
+}
+
+bool Execution::try_copy_stored(const Expression& output, const DataType& type,
+                                ColumnVector& column) {
+  if (!output.is_stored || output.scale != type.scale || rows_.size() > kMaxCopiedRowCount ||
+      work_count >= kWorkPerClockRead)
+    return false;
+  std::size_t byte_count = 0;
+  for (const PlanRow& entry : rows_) {
+    const Row* row = find_source(entry.row, output.source);
+    if (row == nullptr) return false;
+    const ColumnVector& source = *row->columns[output.position];
+    if (source.physical_type != column.physical_type) return false;
+    if (source.physical_type == PhysicalType::kBytes)
+      byte_count += source.get_bytes(row->index).size();
+  }
+  if (byte_count > kMaxCopiedSize) return false;
+  work_count += rows_.size() + byte_count / 64;
+  count_memory(byte_count + rows_.size() * sizeof(Int128));
+  column.bytes.reserve(byte_count);
+  for (const PlanRow& entry : rows_) {
+    const Row& row = *find_source(entry.row, output.source);
+    const ColumnVector& source = *row.columns[output.position];
+    if (source.is_null(row.index)) {
+      column.append_null();
+    } else if (source.physical_type == PhysicalType::kInteger) {
+      column.integers.push_back(source.integers[row.index]);
+    } else if (source.physical_type == PhysicalType::kBytes) {
+      column.append_bytes(source.get_bytes(row.index));
+    } else {
+      column.append_range(source, row.index, 1);
+    }
+  }
+  return true;
+}
+
+Task<Status> Execution::evaluate_outputs(std::span<const ResultColumn> columns) {
+  const PlanRows& rows = rows_;
   const std::size_t input_size = usage.memory_size;
   RowBatch batch{.row_count = rows.size()};
   batch.columns.reserve(columns.size());
   for (const auto& [output, description] : std::views::zip(plan_.root.outputs, columns)) {
     const auto column = std::make_shared<ColumnVector>(description.type.get_physical_type());
+    batch.columns.push_back(column);
     column->reserve(rows.size());
-    CO_RETURN_IF_ERROR(co_await process_all(rows.size(), [&](std::size_t index) {
+    if (try_copy_stored(output, description.type, *column)) continue;
+    CO_COMPLETE(process_all(rows.size(), [&](std::size_t index) {
       const Datum value = output.evaluate(rows[index].row, *this);
       const std::size_t byte_count = value.kind == Datum::Kind::kBytes ? value.bytes.size() : 0;
       // The general path streams a large result.
@@ -324,10 +394,10 @@ Task<Result<std::optional<RowBatch>>> Execution::compute_result(
       count_memory(byte_count + sizeof(Int128));
       append_datum(*column, value, description.type);
     }));
-    batch.columns.push_back(column);
   }
   result_size = usage.memory_size - input_size;
-  co_return batch;
+  result = std::move(batch);
+  co_return Status();
 }
 
 }  // namespace fenceline::lookup

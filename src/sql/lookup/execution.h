@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/continuation.h"
 #include "sql/lookup/plan.h"
 
 namespace fenceline::lookup {
@@ -43,6 +44,8 @@ struct SortedRows {
   bool ignores_inputs = false;
   std::span<Datum> values;
   std::span<std::uint32_t> order;
+  /// Whether `rows` were in order already.
+  bool was_sorted = true;
 };
 
 /// One execution of a plan, on the calling thread, which it yields at the end of each time slice.
@@ -57,23 +60,37 @@ class Execution : public Evaluation {
   Execution(const StatementPlan& plan, const StatementContext& statement, ObjectCache& cache)
       : Evaluation(statement), plan_(plan), cache_(cache, statement.interruption.get()) {}
 
-  /// Returns nothing if there are no rows.
-  Task<Result<std::optional<RowBatch>>> compute_result(std::span<const Value> parameters,
-                                                       std::span<const DataType> parameter_types,
-                                                       std::span<const ResultColumn> columns);
+  /// Complete these three in order. The last one sets `result`.
+  Continuation bind_parameters(std::span<const Value> parameters,
+                               std::span<const DataType> parameter_types);
+  Task<Status> compute_rows() { return run_plan(plan_.root, {&kRootInput, 1}, rows_); }
+  Continuation compute_result(std::span<const ResultColumn> columns);
 
   /// Returns the lines of EXPLAIN, after `compute_result`.
   RowBatch explain_plan() const;
 
+  /// Empty if there are no rows.
+  std::optional<RowBatch> result;
   /// The part of `usage.memory_size` that the result keeps.
   std::size_t result_size = 0;
 
  private:
   struct Scan;
 
+  static constexpr PlanRow kRootInput{};
+  /// About 30 microseconds of `work_count`.
+  static constexpr std::size_t kWorkPerClockRead = 4096;
+
+  Result<const TableEntry*> resolve_entry(const TableDependency& table) const;
+  /// Appends the remaining elements of `tables_`.
+  Task<Status> load_tables();
+  Task<Status> evaluate_outputs(std::span<const ResultColumn> columns);
+  /// Returns false unless `output` is a stored column, of which few values are copied to `column`.
+  bool try_copy_stored(const Expression& output, const DataType& type, ColumnVector& column);
+
   void explain_steps(const Plan& plan, std::size_t indent, ColumnVector& lines) const;
 
-  Task<Status> run_plan(const Plan& plan, std::span<const PlanRow> inputs, PlanRows& result);
+  Task<Status> run_plan(const Plan& plan, std::span<const PlanRow> inputs, PlanRows& output);
   Task<Status> run_step(const TableAccess& step, PlanRun& run);
   Task<Status> run_step(const Filter& step, PlanRun& run);
   Task<Status> run_step(const Branches& step, PlanRun& run);
@@ -89,7 +106,8 @@ class Execution : public Evaluation {
   const Row* choose_row(const Subquery& step, const Row* row,
                         std::span<const Datum* const> results);
   /// The sort is stable.
-  Task<Status> sort_rows(SortedRows& sorted);
+  Continuation sort_rows(SortedRows& sorted);
+  Task<Status> sort_order(SortedRows& sorted);
   std::size_t evaluate_count(const std::optional<Expression>& count, std::size_t default_count);
   /// Counts rows that a step creates, and declines if they are too many.
   void count_rows(std::size_t count) {
@@ -98,7 +116,17 @@ class Execution : public Evaluation {
   }
 
   /// Calls `process(index)` for each index below `count`, and reserves what that allocates.
-  Task<Status> process_all(std::size_t count, absl::FunctionRef<void(std::size_t)> process);
+  template <typename Function>
+  Continuation process_all(std::size_t count, Function process) {
+    for (std::size_t index = 0; index < count; ++index) {
+      process(index);
+      if (++work_count >= kWorkPerClockRead) [[unlikely]]
+        return process_in_slices(index + 1, count, std::move(process));
+    }
+    return usage.reserve_memory(0);
+  }
+  Task<Status> process_in_slices(std::size_t first, std::size_t end,
+                                 absl::AnyInvocable<void(std::size_t)> process);
 
   const StatementPlan& plan_;
   CacheReader cache_;
@@ -107,6 +135,7 @@ class Execution : public Evaluation {
   absl::InlinedVector<AccessStatistics, 2> statistics_;
   /// Keeps the columns of stored rows.
   std::vector<std::vector<RowBatch>> batches_;
+  PlanRows rows_;
 };
 
 }  // namespace fenceline::lookup

@@ -63,7 +63,9 @@ class Evaluation {
  private:
   static constexpr std::size_t kMaxMemorySize = 64 << 20;
 
-  std::pmr::monotonic_buffer_resource arena_{4000};
+  /// Uninitialized. It holds all values of a usual lookup.
+  alignas(Datum) std::array<std::byte, 2048> first_block_;
+  std::pmr::monotonic_buffer_resource arena_{first_block_.data(), first_block_.size()};
   std::optional<ExecutionSettings> settings_;
 };
 

@@ -26,6 +26,10 @@ class SingleBatchStream final : public RowStream {
   Task<Result<std::optional<RowBatch>>> fetch_batch() override {
     co_return std::exchange(rows_, std::nullopt);
   }
+  bool try_fetch_batch(std::optional<RowBatch>& rows) override {
+    rows = std::exchange(rows_, std::nullopt);
+    return true;
+  }
   std::uint64_t get_affected_row_count() const override { return 0; }
 
  private:
@@ -109,13 +113,13 @@ class LookupPlan final : public QueryPlan {
     if (context.settings->enables_lookups && get_values_size(parameters) <= kMaxParameterSize) {
       try {
         lookup::Execution execution(lookup_->plan, context, services_.cache);
-        CO_ASSIGN_OR_RETURN(
-            std::optional<RowBatch> rows,
-            co_await execution.compute_result(parameters, get_parameter_types(), lookup_->columns));
+        CO_COMPLETE(execution.bind_parameters(parameters, lookup_->parameter_types));
+        CO_RETURN_IF_ERROR(co_await execution.compute_rows());
+        CO_COMPLETE(execution.compute_result(lookup_->columns));
         if (!lookup_->plan.tables.empty()) lookup_count.Increment();
-        if (is_explain_) rows = execution.explain_plan();
+        if (is_explain_) execution.result = execution.explain_plan();
         execution.usage.memory.shrink(execution.result_size);
-        co_return std::make_unique<SingleBatchStream>(std::move(rows),
+        co_return std::make_unique<SingleBatchStream>(std::move(execution.result),
                                                       std::move(execution.usage.memory));
       } catch (const SqlException&) {
         static auto& fallback_count =
@@ -124,6 +128,12 @@ class LookupPlan final : public QueryPlan {
         fallback_count.Increment();
       }
     }
+    co_return co_await start_general_plan(context, parameters);
+  }
+
+ private:
+  Task<StreamResult> start_general_plan(const StatementContext& context,
+                                        std::span<const Value> parameters) {
     if (!general_plan_) {
       const StatementContext planning_context = context.copy_with_settings(planning_settings_);
       GeneralPlanner& planner = services_.general_planner;
@@ -137,7 +147,6 @@ class LookupPlan final : public QueryPlan {
     co_return std::make_unique<FallbackStream>(std::move(rows), *general_plan_, *this);
   }
 
- private:
   const LookupPlanner::Services& services_;
   std::shared_ptr<const lookup::CompiledLookup> lookup_;
   std::shared_ptr<const SessionSettings> planning_settings_;

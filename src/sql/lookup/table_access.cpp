@@ -105,7 +105,7 @@ Task<Status> Execution::run_step(const TableAccess& step, PlanRun& run) {
   if (step.variables.empty())
     scans.emplace_back();
   else
-    CO_RETURN_IF_ERROR(co_await sort_rows(sorted));
+    CO_COMPLETE(sort_rows(sorted));
   for (std::size_t position = 0; position < sorted.order.size(); ++position) {
     const std::size_t index = sorted.order[position];
     if (sorted.starts_group(position, step.variables.size())) {
@@ -117,8 +117,8 @@ Task<Status> Execution::run_step(const TableAccess& step, PlanRun& run) {
     }
     scan_indexes[index] = static_cast<std::uint32_t>(scans.size() - 1);
   }
-  CO_RETURN_IF_ERROR(co_await process_all(
-      scans.size(), [&](std::size_t index) { build_constraints(step, scans[index]); }));
+  CO_COMPLETE(
+      process_all(scans.size(), [&](std::size_t index) { build_constraints(step, scans[index]); }));
 
   AccessStatistics& counts = statistics_[step.table_index];
   const AccessStatistics before{usage.partition_count, usage.row_group_count};
@@ -136,7 +136,7 @@ Task<Status> Execution::run_step(const TableAccess& step, PlanRun& run) {
     return Row{previous, step.source, match.index,
                scan.matches.batches[match.batch_index].columns.data()};
   };
-  CO_RETURN_IF_ERROR(co_await process_all(outer.size(), [&](std::size_t index) {
+  CO_COMPLETE(process_all(outer.size(), [&](std::size_t index) {
     Scan& scan = scans[scan_indexes[index]];
     std::span<LookupRows::Row> matches = scan.matches.rows;
     if (scan.join_values.size() > 1) {

@@ -54,6 +54,8 @@ class RowStream {
   /// Returns at least one row, or nothing at the end. A statement that writes has applied all its
   /// changes to the transaction when the first call returns.
   virtual Task<Result<std::optional<RowBatch>>> fetch_batch() = 0;
+  /// Returns false, or else assigns the result of `fetch_batch` to `rows` without a coroutine.
+  virtual bool try_fetch_batch(std::optional<RowBatch>& /*rows*/) { return false; }
 
   /// The number of rows inserted, updated or deleted. Valid after the first `fetch_batch`.
   virtual std::uint64_t get_affected_row_count() const = 0;

@@ -6,7 +6,6 @@
 namespace fenceline {
 namespace {
 
-const QualifiedName kSystemTableName{"fenceline", "system_definition"};
 constexpr DataType kContentType{TypeId::kBytea};
 
 Task<Result<SystemDefinition>> read_definition(CacheReader cache,

@@ -6,9 +6,9 @@
 #include "sql/dialect/parser/as_of_grammar.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
 #include "sql/session/session_state.h"
-#include "sql/query/partition_tables.h"
 
 namespace fenceline {
 
@@ -25,7 +25,7 @@ PlannedQuery::PlannedQuery(std::string sql, std::vector<DataType> parameter_type
       may_have_as_of_clause_(dialect::may_have_as_of_clause(sql_)) {}
 
 bool PlannedQuery::is_current(const StatementContext& context) const {
-  return validated_lsn_ == context.snapshot->get_lsn() && !context.transaction &&
+  return validated_lsn_ == context.snapshot->get_structure_lsn() && !context.transaction &&
          !context.latest_snapshot && !context.past_tables &&
          validated_role_ == context.authorization->user_id &&
          search_path_ == context.settings->search_path;
@@ -59,7 +59,8 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
                                     plan_->reads_catalog() ? context.latest_snapshot : nullptr);
   }
   validated_role_ = context.authorization->user_id;
-  if (!context.transaction && !context.past_tables) validated_lsn_ = context.snapshot->get_lsn();
+  if (!context.transaction && !context.past_tables)
+    validated_lsn_ = context.snapshot->get_structure_lsn();
   co_return Status();
 }
 

@@ -58,7 +58,7 @@ class PlannedQuery {
   /// The settings with which `plan_` was made.
   std::vector<std::string> search_path_;
   FormatOptions format_options_;
-  /// The committed position at which `update_plan` last succeeded.
+  /// The structure LSN of the snapshot in which `update_plan` last succeeded.
   std::optional<Lsn> validated_lsn_;
   UserId validated_role_;
 };

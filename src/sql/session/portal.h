@@ -53,6 +53,8 @@ class Portal {
   /// Executes the statement and returns between 1 and `max_row_count` rows, or nothing once it is
   /// complete. For COPY it returns nothing once the transfer can begin.
   virtual Task<Result<std::optional<RowBatch>>> fetch_batch(std::size_t max_row_count) = 0;
+  /// Returns true in place of a `fetch_batch` that would return nothing. False tells nothing.
+  virtual bool try_finish() { return false; }
 
   /// The memory in which to encode the long rows of the last batch. Null for that of the session.
   virtual StatementMemory* find_statement_memory() { return nullptr; }

@@ -69,7 +69,14 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
   } else if (!std::exchange(has_started_, true)) {
     const StatementMemory::ActiveScope activity(memory_);
     memory_.allow_restart();
-    Status status = co_await run_attempt();
+    // This is `run_attempt`, without its two coroutine frames.
+    Status status;
+    if (!stream_) {
+      auto stream = co_await plan_->start(context_, parameters_);
+      status = std::move(stream).transform([&](auto rows) { stream_ = std::move(rows); });
+    }
+    if (Continuation fetch = status ? fetch_first_rows() : Continuation(); fetch.is_pending())
+      status = co_await std::move(fetch).take_task();
     if (!status) status = co_await restart_after_refusal(std::move(status), nullptr);
     context_.transaction = nullptr;
     CO_RETURN_IF_ERROR(std::move(status));
@@ -80,11 +87,21 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
     buffered_batches_.pop_front();
   } else if (!pending_rows_ && stream_) {
     const StatementMemory::ActiveScope activity(memory_);
-    CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
+    CO_RETURN_IF_ERROR(co_await fetch_pending_rows());
   }
   if (!pending_rows_) end_execution();
   CO_RETURN_IF_ERROR(pending_memory_.resize(get_retained_size()));
   co_return take_rows(pending_rows_, max_row_count);
+}
+
+bool QueryPortal::try_finish() {
+  if (!has_started_ || !stream_ || pending_rows_ || !buffered_batches_.empty() ||
+      !session_.transaction.check_not_failed() || !context_.check_interrupts() ||
+      !stream_->try_fetch_batch(pending_rows_) || pending_rows_) {
+    return false;
+  }
+  end_execution();
+  return true;
 }
 
 Task<Status> QueryPortal::buffer_rows() {
@@ -251,16 +268,25 @@ Task<Status> QueryPortal::start_plan() {
 }
 
 Task<Status> QueryPortal::run_attempt() {
-  // A call of `start_plan` would cost each lookup a coroutine frame.
-  if (!stream_) {
-    CO_ASSIGN_OR_RETURN(stream_, co_await plan_->start(context_, parameters_));
-  }
-  CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
-  if (!pending_rows_) co_return Status();
-  CO_RETURN_IF_ERROR(reserve_long_rows(*pending_rows_));
-  CO_RETURN_IF_ERROR(pending_memory_.resize(get_retained_size()));
-  if (row_limit_ == 0) co_return co_await fill_buffer();
+  if (!stream_) CO_RETURN_IF_ERROR(co_await start_plan());
+  CO_COMPLETE(fetch_first_rows());
   co_return Status();
+}
+
+Task<Status> QueryPortal::fetch_pending_rows() {
+  CO_ASSIGN_OR_RETURN(pending_rows_, co_await stream_->fetch_batch());
+  co_return Status();
+}
+
+Continuation QueryPortal::fetch_first_rows() {
+  Continuation fetch =
+      stream_->try_fetch_batch(pending_rows_) ? Continuation() : fetch_pending_rows();
+  return std::move(fetch).continue_with([this]() -> Continuation {
+    if (!pending_rows_) return {};
+    RETURN_IF_ERROR(reserve_long_rows(*pending_rows_));
+    RETURN_IF_ERROR(pending_memory_.resize(get_retained_size()));
+    return row_limit_ == 0 ? fill_buffer() : Continuation();
+  });
 }
 
 Status QueryPortal::reserve_long_rows(const RowBatch& batch) {

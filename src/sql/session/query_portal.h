@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/continuation.h"
 #include "common/statement_memory.h"
 #include "sql/session/planned_query.h"
 #include "sql/session/session_portal.h"
@@ -27,6 +28,7 @@ class QueryPortal final : public SessionPortal {
     return plan_->get_result_columns();
   }
   Task<Result<std::optional<RowBatch>>> fetch_batch(std::size_t max_row_count) override;
+  bool try_finish() override;
   Task<Status> buffer_rows() override;
   StatementMemory* find_statement_memory() override { return &memory_; }
   void release_sent_rows() override;
@@ -48,6 +50,8 @@ class QueryPortal final : public SessionPortal {
   Task<Status> start_plan();
   /// Starts the plan unless it is running, and fetches its first rows.
   Task<Status> run_attempt();
+  Continuation fetch_first_rows();
+  Task<Status> fetch_pending_rows();
   /// Appends to `buffered_batches_`, and resets `stream_` at its end.
   Task<Status> fill_buffer();
   /// The size of the rows that remain in the portal after the current fetch.

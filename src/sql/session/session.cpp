@@ -124,6 +124,16 @@ Task<Result<std::shared_ptr<Portal>>> Session::bind(
   co_return co_await bind_statement(*state_, std::move(statement), std::move(parameters));
 }
 
+std::shared_ptr<const PreparedStatement> Session::try_prepare(
+    std::string_view sql, std::span<const DataType> parameter_types) {
+  return try_prepare_statement(*state_, sql, parameter_types);
+}
+
+std::shared_ptr<Portal> Session::try_bind(const PreparedStatement& statement,
+                                          std::vector<Value>& parameters) {
+  return try_bind_statement(*state_, statement, parameters);
+}
+
 Status Session::add_statement(std::string_view name,
                               std::shared_ptr<const PreparedStatement> statement) {
   const std::size_t size = get_memory_size(*statement);
@@ -156,16 +166,20 @@ void Session::set_implicit_block(bool is_implicit_block) {
 
 void Session::pause_statement() { state_->activity.finish(); }
 
-Task<Status> Session::finish_implicit_transaction() {
+bool Session::try_finish_implicit_transaction() {
   SessionTransaction& transaction = state_->transaction;
-  const bool is_implicit = transaction.get_status() == TransactionStatus::kIdle;
-  Status status;
-  if (is_implicit && (transaction.find_writer() || transaction.get_portals().has_named_objects())) {
-    state_->resume_statement();
-    status = co_await state_->commit_transaction();
-  } else if (is_implicit) {
+  if (transaction.get_status() == TransactionStatus::kIdle) {
+    if (transaction.find_writer() || transaction.get_portals().has_named_objects()) return false;
     transaction.commit_read_only();
   }
+  state_->activity.finish();
+  return true;
+}
+
+Task<Status> Session::finish_implicit_transaction() {
+  if (try_finish_implicit_transaction()) co_return Status();
+  state_->resume_statement();
+  Status status = co_await state_->commit_transaction();
   state_->activity.finish();
   co_return status;
 }

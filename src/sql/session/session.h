@@ -91,6 +91,14 @@ class Session {
   Task<Result<std::shared_ptr<Portal>>> bind(std::shared_ptr<const PreparedStatement> statement,
                                              std::vector<Value> parameters);
 
+  /// These three do the usual case of `prepare`, `bind` and `finish_implicit_transaction` without a
+  /// coroutine. After null or false, call that function; `parameters` are then unchanged.
+  std::shared_ptr<const PreparedStatement> try_prepare(std::string_view sql,
+                                                       std::span<const DataType> parameter_types);
+  std::shared_ptr<Portal> try_bind(const PreparedStatement& statement,
+                                   std::vector<Value>& parameters);
+  [[nodiscard]] bool try_finish_implicit_transaction();
+
   /// The named statements, shared with PREPARE. The empty name is replaced; another one must be
   /// unused.
   [[nodiscard]] Status add_statement(std::string_view name,

@@ -158,6 +158,42 @@ Result<std::shared_ptr<Transaction>> SessionState::get_writer(std::string_view c
   return writer;
 }
 
+StatementContext SessionState::build_context(
+    std::shared_ptr<const CatalogSnapshot> snapshot) const {
+  return {.catalog = &services.catalog,
+          .system_cache = services.system_cache.get(),
+          .history = services.history,
+          .snapshot = std::move(snapshot),
+          .transaction = transaction.find_writer(),
+          .settings = settings.get_current(),
+          .authorization = authorization_,
+          .last_commit_lsn = transaction.get_last_commit_lsn(),
+          .transaction_start_time = transaction.get_start_time(),
+          .statement_start_time = activity.get_start_time(),
+          .interruption = activity.get_interruption(),
+          .sequences = sequences,
+          .planner = services.planner};
+}
+
+bool SessionState::has_current_authorization(const StatementContext& context) const {
+  return !context.transaction &&
+         authorization_lsn_ == context.get_newest_snapshot().get_structure_lsn() &&
+         authorization_->role_name == get_role_name(*context.settings, identity);
+}
+
+std::optional<StatementContext> SessionState::try_make_context(const PlannedQuery& query) {
+  const SessionSettings& current = *settings.get_current();
+  if (query.get_snapshot_use() != SnapshotUse::kRead || query.may_have_as_of_clause() ||
+      current.as_of || transaction.find_writer() || transaction.get_pinned_snapshot() ||
+      current.get_isolation_level() == IsolationLevel::kRepeatableRead || lacks_required_lsn() ||
+      !services.replication.check_staleness()) {
+    return std::nullopt;
+  }
+  StatementContext context = build_context(transaction.take_snapshot(true));
+  if (!has_current_authorization(context) || !query.is_current(context)) return std::nullopt;
+  return context;
+}
+
 Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* query,
                                                           std::span<const Value> parameters) {
   const SnapshotUse use = query ? query->get_snapshot_use() : SnapshotUse::kRead;
@@ -174,21 +210,9 @@ Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* qu
     CO_RETURN_IF_ERROR(status);
   }
 
-  StatementContext context{.catalog = &services.catalog,
-                           .system_cache = services.system_cache.get(),
-                           .history = services.history,
-                           .snapshot = needs_snapshot
-                                           ? transaction.take_snapshot(use == SnapshotUse::kRead)
-                                           : services.catalog.get_snapshot(),
-                           .transaction = transaction.find_writer(),
-                           .settings = settings.get_current(),
-                           .authorization = authorization_,
-                           .last_commit_lsn = transaction.get_last_commit_lsn(),
-                           .transaction_start_time = transaction.get_start_time(),
-                           .statement_start_time = activity.get_start_time(),
-                           .interruption = activity.get_interruption(),
-                           .sequences = sequences,
-                           .planner = services.planner};
+  StatementContext context =
+      build_context(needs_snapshot ? transaction.take_snapshot(use == SnapshotUse::kRead)
+                                   : services.catalog.get_snapshot());
   // A slot that the stream delivered after the read of the log may have been discarded by a
   // restore.
   if (is_latest_read && context.snapshot->get_lsn() > latest_lsn_) {
@@ -197,9 +221,8 @@ Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* qu
   }
   if (transaction.get_pinned_snapshot()) context.latest_snapshot = services.catalog.get_snapshot();
   if (context.transaction) CO_RETURN_IF_ERROR(context.transaction->check_locks());
-  const Lsn newest_lsn = context.get_newest_snapshot().get_lsn();
-  if (context.transaction || authorization_lsn_ != newest_lsn ||
-      authorization_->role_name != get_role_name(*context.settings, identity)) {
+  const Lsn newest_lsn = context.get_newest_snapshot().get_structure_lsn();
+  if (!has_current_authorization(context)) {
     CO_RETURN_IF_ERROR(co_await update_authorization(context, identity));
     authorization_ = context.authorization;
     authorization_lsn_ = context.transaction ? std::nullopt : std::optional(newest_lsn);

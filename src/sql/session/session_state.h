@@ -31,6 +31,9 @@ struct SessionState {
   /// does not catch up in time, or else kReadOnlyTransaction if it would refuse `query` anyway.
   Task<Result<StatementContext>> make_context(const PlannedQuery* query = nullptr,
                                               std::span<const Value> parameters = {});
+  /// Returns the same without a coroutine if nothing has to be awaited, loaded or checked again,
+  /// and `query` is current in it. Otherwise the caller needs `make_context`.
+  std::optional<StatementContext> try_make_context(const PlannedQuery& query);
 
   /// Like `SessionTransaction::get_writer`, and names this session and `command` for the history.
   [[nodiscard]] Result<std::shared_ptr<Transaction>> get_writer(std::string_view command);
@@ -62,6 +65,8 @@ struct SessionState {
   SessionTransaction transaction;
 
  private:
+  StatementContext build_context(std::shared_ptr<const CatalogSnapshot> snapshot) const;
+  bool has_current_authorization(const StatementContext& context) const;
   bool needs_latest_lsn() const;
   bool lacks_required_lsn() const;
   Task<Status> wait_for_required_lsn();
@@ -73,7 +78,7 @@ struct SessionState {
   /// The position that this session's last read of the log compared with the store.
   Lsn latest_lsn_;
   std::shared_ptr<const SessionAuthorization> authorization_;
-  /// The committed position at which `authorization_` is current.
+  /// The structure LSN at which `authorization_` is current.
   std::optional<Lsn> authorization_lsn_;
 };
 

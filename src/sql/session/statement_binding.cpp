@@ -306,6 +306,34 @@ Task<Result<StatementPointer>> prepare_statement(SessionState& session, std::str
   co_return co_await prepare_new_statement(session, sql, std::move(parameter_types));
 }
 
+StatementPointer try_prepare_statement(SessionState& session, std::string_view sql,
+                                       std::span<const DataType> parameter_types) {
+  StatementPointer cached = session.statement_cache.find(sql, parameter_types);
+  if (!cached || session.transaction.get_status() == TransactionStatus::kFailed) return nullptr;
+  session.start_statement();
+  const PlannedQuery* query = find_query(cached->body.get());
+  if (query == nullptr) return cached;
+  const std::optional<StatementContext> context = session.try_make_context(*query);
+  if (!context || !query->matches_new_statement(*context->settings)) return nullptr;
+  record_tables(session, *query, *context);
+  return cached;
+}
+
+PortalPointer try_bind_statement(SessionState& session, const PreparedStatement& statement,
+                                 std::vector<Value>& parameters) {
+  auto* query = std::get_if<PlannedQuery>(statement.body.get());
+  if (query == nullptr || session.transaction.get_status() == TransactionStatus::kFailed)
+    return nullptr;
+  session.start_statement();
+  std::optional<StatementContext> context = session.try_make_context(*query);
+  if (!context) return nullptr;
+  auto portal =
+      std::make_shared<QueryPortal>(session, std::shared_ptr<PlannedQuery>(statement.body, query),
+                                    *std::move(context), std::move(parameters));
+  portal->label = statement.label;
+  return portal;
+}
+
 Task<Result<std::vector<ResultColumn>>> describe_statement(SessionState& session,
                                                            StatementPointer statement) {
   CO_RETURN_IF_ERROR(session.transaction.check_not_failed());

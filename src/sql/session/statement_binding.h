@@ -34,6 +34,13 @@ Task<Status> check_statement_syntax(SessionState& session, std::string_view sql)
 Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_statement(
     SessionState& session, std::string_view sql, std::vector<DataType> parameter_types);
 
+/// See `Session::try_prepare` and `Session::try_bind`.
+std::shared_ptr<const PreparedStatement> try_prepare_statement(
+    SessionState& session, std::string_view sql, std::span<const DataType> parameter_types);
+std::shared_ptr<SessionPortal> try_bind_statement(SessionState& session,
+                                                  const PreparedStatement& statement,
+                                                  std::vector<Value>& parameters);
+
 /// See `Session::describe_result`.
 Task<Result<std::vector<ResultColumn>>> describe_statement(
     SessionState& session, std::shared_ptr<const PreparedStatement> statement);
