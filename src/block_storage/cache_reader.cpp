@@ -18,6 +18,19 @@ Task<Result<T>> await_for_statement(Task<Result<T>> read, const Interruption* in
   return run_interruptibly(make_retryable(std::move(read)), *interruption);
 }
 
+Task<Result<OwnerAnswer>> finish_request(ObjectCache& cache, OwnerRequest request,
+                                         std::optional<CachePool::OwnerCall> call) {
+  PeerReply reply;
+  if (call)
+    reply =
+        co_await cache.get_pool().finish_call(*std::move(call), request.placement, request.message);
+  const bool is_local = !reply;
+  const RequestOptions options{request.message.request_class};
+  if (is_local) reply = co_await request.evaluate(cache, std::move(request.message.body), options);
+  if (!*reply) co_return std::unexpected(make_retryable_error(reply->error()));
+  co_return OwnerAnswer{**std::move(reply), is_local};
+}
+
 }  // namespace
 
 Error make_retryable_error(const Error& cause) {
@@ -29,6 +42,28 @@ Task<Result<RowGroupPages>> CacheReader::read_pages(ChunkRead read, Placement pl
                                                     RequestOptions options) const {
   return await_for_statement(
       read_row_group_pages(*cache_, std::move(read), std::move(placement), options), interruption_);
+}
+
+Task<Result<OwnerAnswer>> CacheReader::await_owner(CacheReader reader, OwnerRequest request) {
+  static const Interruption kNoInterruption;
+  const Interruption& interruption = reader.interruption_ ? *reader.interruption_ : kNoInterruption;
+  CO_RETURN_IF_ERROR(interruption.check());
+  const CachePool& pool = reader->get_pool();
+  auto call = pool.start_call(request.placement, request.message);
+  if (call) {
+    // Nearly all requests end within this wait, without a task of their own.
+    const std::optional<SharedBytes> reply = co_await call->pending.reply.wait_until(
+        std::min(call->hedge_time, get_next_check_time(interruption)));
+    if (auto bytes = reply ? pool.accept_reply(*call, request.placement, *reply) : std::nullopt)
+      co_return OwnerAnswer{*std::move(bytes)};
+  }
+  // It starts after an interruption too, because only `finish_call` detects a silent owner.
+  Task<Result<OwnerAnswer>> rest = finish_request(*reader, std::move(request), std::move(call));
+  const Executor executor = co_await asio::this_coro::executor;
+  const auto answer = start_in_background(executor, std::move(rest));
+  CO_ASSIGN_OR_RETURN(Result<OwnerAnswer> result,
+                      co_await wait_interruptibly(answer, interruption));
+  co_return result;
 }
 
 Task<Result<SharedBytes>> CacheReader::await_read(Task<Result<SharedBytes>> read) const {

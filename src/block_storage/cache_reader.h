@@ -11,6 +11,19 @@ namespace fenceline {
 /// Returns the error that a statement reports for a failed read.
 Error make_retryable_error(const Error& cause);
 
+/// A foreground request that any server can answer.
+struct OwnerRequest {
+  Placement placement;
+  PeerRequest message;
+  /// The handler of `message` on this server.
+  Task<Result<SharedBytes>> (*evaluate)(ObjectCache&, std::string, RequestOptions) = nullptr;
+};
+
+struct OwnerAnswer {
+  SharedBytes bytes;
+  bool is_local = false;
+};
+
 /// Reads through an `ObjectCache` on behalf of one statement. A read fails with
 /// kSerializationFailure, or with kQueryCanceled once the statement is interrupted. The cache's
 /// read then continues, for the other statements that share it. Cheap to copy. Thread-safe.
@@ -48,10 +61,17 @@ class CacheReader {
     return decode_extent<T>(*this, extent, options, std::move(decode));
   }
 
+  /// Evaluates `request` here if this server is its owner, or if the owner gives no usable answer.
+  Task<Result<OwnerAnswer>> ask_owner(OwnerRequest request) const {
+    return await_owner(*this, std::move(request));
+  }
+
   /// Awaits any other read of the cache. `read` must not refer to the caller's state.
   Task<Result<SharedBytes>> await_read(Task<Result<SharedBytes>> read) const;
 
  private:
+  static Task<Result<OwnerAnswer>> await_owner(CacheReader reader, OwnerRequest request);
+
   template <typename T, typename Decode>
   static Task<Result<std::shared_ptr<const T>>> decode_extent(CacheReader reader, Extent extent,
                                                               RequestOptions options,

@@ -15,13 +15,19 @@ namespace {
 // These limit the memory that a slice can claim. Each is above what a lookup asks for.
 constexpr std::size_t kMaxRowCount = 1 << 14;
 constexpr std::size_t kMaxSliceSize = 1 << 20;
+constexpr std::size_t kMaxColumnSize = 1 << 30;
 
 constexpr std::size_t kInitialSliceCapacity = 2048;
 constexpr std::size_t kInlineColumnCount = 16;
 
-std::size_t read_bounded_varint(ByteReader& input, std::size_t limit) {
+[[noreturn]] void throw_limit_error(std::uint64_t value, std::size_t limit) {
+  throw MalformedInput(fmt::format("value={} reaches limit={}", value, limit));
+}
+
+[[gnu::always_inline]] inline std::size_t read_bounded_varint(ByteReader& input,
+                                                              std::size_t limit) {
   const std::uint64_t value = input.read_varint();
-  if (value >= limit) throw MalformedInput(fmt::format("value={} reaches limit={}", value, limit));
+  if (value >= limit) throw_limit_error(value, limit);
   return value;
 }
 
@@ -31,10 +37,10 @@ void append_array(std::string& output, const std::vector<T>& values) {
 }
 
 template <typename T>
-void read_array(ByteReader& input, std::size_t count, std::vector<T>& values) {
-  const std::string_view bytes = input.read_bytes(count * sizeof(T));
-  values.resize(count);
-  std::ranges::copy(bytes, reinterpret_cast<char*>(values.data()));
+void append_values(std::string_view bytes, std::vector<T>& values) {
+  const std::size_t start = values.size();
+  values.resize(start + bytes.size() / sizeof(T));
+  std::ranges::copy(bytes, reinterpret_cast<char*>(values.data() + start));
 }
 
 /// Appends the null flags, and then integers as zigzag deltas, strings as lengths followed by their
@@ -56,38 +62,42 @@ void append_column(std::string& output, const ColumnVector& column) {
   output.append(column.bytes);
 }
 
-void read_column(ByteReader& input, std::size_t row_count, ColumnVector& column) {
-  read_array(input, read_bounded_varint(input, row_count + 1), column.null_flags);
+/// Appends to `column`, which has `first_row` rows.
+void read_column(ByteReader& source, std::size_t first_row, std::size_t row_count,
+                 ColumnVector& column) {
+  // Unlike `source`, a local copy stays in registers.
+  ByteReader input = source;
+  if (const std::size_t flag_count = read_bounded_varint(input, row_count + 1); flag_count > 0) {
+    column.null_flags.resize(first_row);
+    append_values(input.read_bytes(flag_count), column.null_flags);
+  }
   switch (column.physical_type) {
     case PhysicalType::kInteger:
-      column.integers.resize(row_count);
-      for (std::uint64_t sum = 0; std::int64_t& value : column.integers) {
+      column.integers.resize(first_row + row_count);
+      for (std::uint64_t sum = 0;
+           std::int64_t& value : std::span(column.integers).last(row_count)) {
         value = static_cast<std::int64_t>(sum += input.read_zigzag());
       }
-      return;
+      break;
     case PhysicalType::kWideInteger:
-      return read_array(input, row_count, column.wide_integers);
+      append_values(input.read_bytes(row_count * sizeof(Int128)), column.wide_integers);
+      break;
     case PhysicalType::kDouble:
-      return read_array(input, row_count, column.doubles);
-    case PhysicalType::kBytes:
-      column.offsets.resize(row_count + 1);
-      for (std::size_t row = 0, offset = 0; row < row_count; ++row) {
-        offset += read_bounded_varint(input, kMaxSliceSize - offset);
-        column.offsets[row + 1] = static_cast<std::uint32_t>(offset);
+      append_values(input.read_bytes(row_count * sizeof(double)), column.doubles);
+      break;
+    case PhysicalType::kBytes: {
+      const std::size_t start = column.bytes.size();
+      if (start > kMaxColumnSize) throw_limit_error(start, kMaxColumnSize);
+      std::size_t size = 0;
+      column.offsets.resize(first_row + row_count + 1);
+      for (std::uint32_t& offset : std::span(column.offsets).last(row_count)) {
+        size += read_bounded_varint(input, kMaxSliceSize - size);
+        offset = static_cast<std::uint32_t>(start + size);
       }
-      column.bytes = input.read_bytes(column.offsets.back());
+      column.bytes += input.read_bytes(size);
+    }
   }
-}
-
-/// Keeps the capacity of `column`.
-void reset_column(ColumnVector& column, PhysicalType type) {
-  column.physical_type = type;
-  column.integers.clear();
-  column.wide_integers.clear();
-  column.doubles.clear();
-  column.offsets.assign(type == PhysicalType::kBytes ? 1 : 0, 0);
-  column.bytes.clear();
-  column.null_flags.clear();
+  source = input;
 }
 
 /// Decodes the columns that select rows before the selected rows of the rest.
@@ -244,34 +254,51 @@ Result<std::string> evaluate_slice(std::span<const ColumnPage> pages,
   return SliceEvaluator(types, selector).encode_slice(pages);
 }
 
-std::string encode_slice(const RowBatch& batch) {
+void reset_column(ColumnVector& column, PhysicalType type) {
+  column.physical_type = type;
+  column.integers.clear();
+  column.wide_integers.clear();
+  column.doubles.clear();
+  column.offsets.assign(type == PhysicalType::kBytes ? 1 : 0, 0);
+  column.bytes.clear();
+  column.null_flags.clear();
+}
+
+std::string encode_slice(std::span<const ColumnVector> columns) {
   std::string slice;
-  append_varint(slice, batch.row_count);
-  for (const auto& column : batch.columns) append_column(slice, *column);
+  append_varint(slice, columns.front().size());
+  for (const ColumnVector& column : columns) append_column(slice, column);
   return slice;
+}
+
+Result<std::size_t> append_slice_rows(std::string_view slice, std::span<ColumnVector> columns) {
+  try {
+    ByteReader input(slice);
+    const std::size_t first_row = columns.empty() ? 0 : columns.front().size();
+    const std::size_t row_count = read_bounded_varint(input, kMaxRowCount);
+    for (ColumnVector& column : columns) read_column(input, first_row, row_count, column);
+    if (input.get_remaining_size() > 0) throw MalformedInput("bytes follow the last column");
+    return row_count;
+  } catch (const MalformedInput& error) {
+    return make_error(ErrorCode::kCorruptData, "malformed slice: {}", error.what());
+  }
 }
 
 std::size_t get_slice_row_count(std::string_view slice) { return ByteReader(slice).read_varint(); }
 
 Result<RowBatch> decode_slice(std::string_view slice,
                               std::span<const std::optional<ChunkType>> types) {
-  try {
-    ByteReader input(slice);
-    RowBatch batch{.row_count = read_bounded_varint(input, kMaxRowCount)};
-    batch.columns.resize(types.size());
-    // The columns share one allocation, and one reference count.
-    const auto columns = std::make_shared<std::optional<ColumnVector>[]>(types.size());
-    for (const auto& [index, type] : std::views::enumerate(types)) {
-      if (!type) continue;
-      ColumnVector& column = columns[index].emplace(get_physical_type(*type));
-      read_column(input, batch.row_count, column);
-      batch.columns[index] = {columns, &column};
-    }
-    if (input.get_remaining_size() > 0) throw MalformedInput("bytes follow the last column");
-    return batch;
-  } catch (const MalformedInput& error) {
-    return make_error(ErrorCode::kCorruptData, "malformed slice: {}", error.what());
+  // The columns share one reference count.
+  const auto columns = std::make_shared<std::vector<ColumnVector>>();
+  columns->reserve(types.size());
+  RowBatch batch;
+  batch.columns.resize(types.size());
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    if (types[index])
+      batch.columns[index] = {columns, &columns->emplace_back(get_physical_type(*types[index]))};
   }
+  ASSIGN_OR_RETURN(batch.row_count, append_slice_rows(slice, *columns));
+  return batch;
 }
 
 }  // namespace fenceline

@@ -40,8 +40,16 @@ ChunkLocation locate_chunk(const Block& block, const RowGroup& row_group, Column
                                                  std::span<const std::optional<ChunkType>> types,
                                                  const RowSelector& selector);
 
-/// Returns the slice of `batch`, which has all rows of its columns.
-std::string encode_slice(const RowBatch& batch);
+/// `columns` are not empty, and have the same size.
+std::string encode_slice(std::span<const ColumnVector> columns);
+
+/// Appends the rows of `slice` to `columns`, which have the same size, and returns their number.
+/// Errors: kCorruptData, after which `columns` are unusable.
+[[nodiscard]] Result<std::size_t> append_slice_rows(std::string_view slice,
+                                                    std::span<ColumnVector> columns);
+
+/// Removes all values, and keeps the capacity of `column`.
+void reset_column(ColumnVector& column, PhysicalType type);
 
 using SliceTypes = absl::InlinedVector<std::optional<ChunkType>, 32>;
 

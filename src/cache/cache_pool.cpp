@@ -110,38 +110,51 @@ std::shared_ptr<const ResidencyPlan> CachePool::get_plan() const {
 }
 
 Task<PeerReply> CachePool::ask_owner(Placement placement, PeerRequest request) const {
-  const Member first = choose_member(placement);
-  const Deadline deadline = make_deadline(timeouts_.request_timeout);
   const bool is_foreground = !is_background(request.request_class);
+  if (auto call = is_foreground ? start_call(placement, request) : std::nullopt)
+    co_return co_await finish_call(*std::move(call), placement, request);
+  const Member first = choose_member(placement);
   const bool is_plain_read =
       request.kind == PeerRequestKind::kExtent || request.kind == PeerRequestKind::kRowGroup;
   if (!first.client &&
       (!is_plain_read || !is_foreground || !can_evaluate(request) || !is_stalled())) {
     co_return std::nullopt;
   }
-  if (!first.client || !is_foreground) {
-    Task<PeerReply> attempt = send_request(first, request, deadline);
-    co_return co_await race_owners(first, std::move(attempt), placement, request, deadline);
-  }
-  Duration hedge_delay;
-  {
-    const std::scoped_lock lock(mutex_);
-    hedge_policy_.record_request();
-    hedge_delay = hedge_policy_.get_delay();
-  }
-  // Nearly all requests end within this wait, without a further task.
-  const PeerClient::PendingRequest pending = first.client->start_request(request);
-  const std::optional<SharedBytes> bytes =
-      co_await pending.reply.wait_until(pending.start_time + hedge_delay);
-  PeerReply reply = bytes ? first.client->decode_reply(pending, *bytes) : std::nullopt;
-  if (has_result(reply)) {
-    first.client->record_timely_reply();
-    const std::scoped_lock lock(mutex_);
-    if (has_several_copies(placement)) hedge_policy_.record_reply(false);
-    co_return reply;
-  }
-  co_return co_await race_owners(first, PeerClient::finish_request(first.client, pending, deadline),
-                                 placement, request, deadline);
+  const Deadline deadline = make_deadline(timeouts_.request_timeout);
+  Task<PeerReply> attempt = send_request(first, request, deadline);
+  co_return co_await race_owners(first, std::move(attempt), placement, request, deadline);
+}
+
+auto CachePool::start_call(const Placement& placement, const PeerRequest& request) const
+    -> std::optional<OwnerCall> {
+  Member owner = choose_member(placement);
+  if (!owner.client) return std::nullopt;
+  PeerClient::PendingRequest pending = owner.client->start_request(request);
+  const std::scoped_lock lock(mutex_);
+  hedge_policy_.record_request();
+  const Deadline hedge_time = pending.start_time + hedge_policy_.get_delay();
+  return OwnerCall{std::move(owner), std::move(pending), hedge_time};
+}
+
+std::optional<SharedBytes> CachePool::accept_reply(const OwnerCall& call,
+                                                   const Placement& placement,
+                                                   const SharedBytes& reply) const {
+  PeerReply decoded = call.owner.client->decode_reply(call.pending, reply);
+  if (!has_result(decoded)) return std::nullopt;
+  call.owner.client->record_timely_reply();
+  const std::scoped_lock lock(mutex_);
+  if (has_several_copies(placement)) hedge_policy_.record_reply(false);
+  return **std::move(decoded);
+}
+
+Task<PeerReply> CachePool::finish_call(OwnerCall call, const Placement& placement,
+                                       const PeerRequest& request) const {
+  const std::optional<SharedBytes> reply = co_await call.pending.reply.wait_until(call.hedge_time);
+  if (auto result = reply ? accept_reply(call, placement, *reply) : std::nullopt)
+    co_return *std::move(result);
+  const Deadline deadline = call.pending.start_time + timeouts_.request_timeout;
+  Task<PeerReply> attempt = PeerClient::finish_request(call.owner.client, call.pending, deadline);
+  co_return co_await race_owners(call.owner, std::move(attempt), placement, request, deadline);
 }
 
 Task<PeerReply> CachePool::race_owners(Member first, Task<PeerReply> attempt,

@@ -28,6 +28,21 @@ class CachePool {
  public:
   enum class Direction : std::uint8_t { kReceived, kSent };
 
+  struct Member {
+    MemberId id;
+    bool is_in_own_zone = false;
+    /// Null for this server.
+    std::shared_ptr<PeerClient> client;
+  };
+
+  /// A foreground request that has been sent to its first owner.
+  struct OwnerCall {
+    Member owner;
+    PeerClient::PendingRequest pending;
+    /// From then on, `finish_call` may ask a second owner.
+    Deadline hedge_time;
+  };
+
   /// Without a `network`, the pool never has members. `is_stalled` may be empty, and tells whether
   /// this server's reads of its disk or of the store are stalled.
   explicit CachePool(ChannelNetwork* network, const PeerTimeouts& timeouts = {},
@@ -60,6 +75,13 @@ class CachePool {
   /// holds a copy or the best one is stalled. Returns nothing at once if `is_owner(placement)`,
   /// except for an extent while this server is stalled.
   Task<PeerReply> ask_owner(Placement placement, PeerRequest request) const;
+  /// The steps of `ask_owner`, for a caller that awaits a timely reply itself. The first returns
+  /// nothing if `is_owner(placement)`. The third must run unless the second has returned a result.
+  std::optional<OwnerCall> start_call(const Placement& placement, const PeerRequest& request) const;
+  std::optional<SharedBytes> accept_reply(const OwnerCall& call, const Placement& placement,
+                                          const SharedBytes& reply) const;
+  Task<PeerReply> finish_call(OwnerCall call, const Placement& placement,
+                              const PeerRequest& request) const;
   /// Returns nothing at once if `member` is this server, unknown or bypassed. A lookup also gets
   /// nothing if its reply is late while only `member` is stalled.
   Task<PeerReply> ask_member(MemberId member, PeerRequest request) const;
@@ -68,12 +90,6 @@ class CachePool {
   Task<> pace_transfer(Direction direction, std::size_t byte_count) const;
 
  private:
-  struct Member {
-    MemberId id;
-    bool is_in_own_zone = false;
-    /// Null for this server.
-    std::shared_ptr<PeerClient> client;
-  };
   class Race;
 
   /// Returns this server if no other member than `excluded` is available.

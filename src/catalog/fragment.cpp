@@ -1,5 +1,7 @@
 #include "catalog/fragment.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <algorithm>
 
 #include "block_storage/key_counts.h"
@@ -10,14 +12,13 @@
 #include "catalog/scan_constraint.h"
 #include "catalog/slice_totals.h"
 #include "common/concurrency.h"
+#include "common/eager_task.h"
 #include "common/record_codec.h"
 
 namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 32;
-/// Of the size that precedes a field of a record.
-constexpr std::size_t kMaxSizeLength = 4;
 
 /// Evaluates one request. Used from one thread at a time.
 class FragmentEvaluator {
@@ -33,58 +34,83 @@ class FragmentEvaluator {
     return {};
   }
 
-  Task<Result<SharedBytes>> evaluate_inputs() {
-    std::size_t input_count = request_.inputs.size();
-    reader_.emplace(cache_, rows_, input_count);
-    LookupAdmission admission;
-    if (admission.is_required(input_count)) {
-      CO_RETURN_IF_ERROR(co_await admission.wait_for_admission(LookupAdmission::Role::kFragment,
-                                                               input_count, nullptr));
+  /// Awaits the admission, and omits the inputs that a shared limit does not need.
+  EagerTask select_inputs() {
+    reader_.emplace(cache_, rows_, request_.inputs.size());
+    const bool may_wait = admission_.is_required(request_.inputs.size()) || has_shared_limit();
+    return may_wait ? wait_for_inputs() : EagerTask();
+  }
+
+  /// Returns the indexes of the inputs whose results are not in memory. The owner caches each by
+  /// itself, so a change of one partition leaves the results of the others valid.
+  absl::InlinedVector<std::size_t, 12> find_cached_results() {
+    absl::InlinedVector<std::size_t, 12> missing_indexes;
+    results_.resize(request_.inputs.size());
+    for (std::size_t index = 0; index < results_.size(); ++index) {
+      const auto cached = cache_.get_memory().find_derived<FragmentReply>(
+          request_.inputs[index].object.get_extent(), request_.fragment);
+      cached ? void(results_[index] = cached->bytes) : missing_indexes.push_back(index);
     }
-    if (request_.shared_limit > 0 && query_.key_ranges.size() == 1) {
-      CO_ASSIGN_OR_RETURN(input_count, co_await count_manifests_for_limit(
-                                           cache_, request_.inputs, rows_.bounds,
-                                           query_.key_ranges.front(), request_.shared_limit));
+    return missing_indexes;
+  }
+
+  Task<Status> evaluate_input(std::size_t index) {
+    const ManifestEntry& entry = request_.inputs[index];
+    std::string result;
+    CO_RETURN_IF_ERROR(co_await reader_->read_rows(entry, query_.limit, result));
+    if (reader_->is_declined()) co_return Status();
+    if (!query_.total_roles.empty()) {
+      if (!merger_) merger_.emplace(rows_.types, query_.total_roles);
+      CO_ASSIGN_OR_RETURN(result, merger_->compute_totals(result));
     }
-    results_.resize(input_count);
-    const auto evaluate = [this](std::size_t index) { return evaluate_input(index); };
-    CO_RETURN_IF_ERROR(co_await run_concurrently(input_count, kMaxConcurrentReads, evaluate));
-    if (reader_->is_declined()) co_return SharedBytes();
+    std::string size;
+    append_varint(size, result.size());
+    results_[index] = SharedBytes(absl::StrCat(size, result));
+    cache_.get_memory().insert_derived(entry.object.get_extent(), request_.fragment,
+                                       FragmentReply{results_[index]});
+    co_return Status();
+  }
+
+  SharedBytes take_reply() {
+    if (reader_->is_declined()) return {};
+    if (results_.size() == 1) return std::move(results_.front());
     std::size_t size = 0;
-    for (const auto& result : results_) size += result->bytes.size() + kMaxSizeLength;
+    for (const SharedBytes& result : results_) size += result.size();
     std::string reply;
     reply.reserve(size);
-    for (const auto& result : results_) append_sized_bytes(reply, result->bytes);
-    co_return SharedBytes(std::move(reply));
+    for (const SharedBytes& result : results_) reply += result.get_view();
+    return SharedBytes(std::move(reply));
   }
 
  private:
-  /// The owner caches the result too, because it sees the requests of every server.
-  Task<Status> evaluate_input(std::size_t index) {
-    const ManifestEntry& entry = request_.inputs[index];
-    const ObjectReference& object = entry.object;
-    MemoryTier& memory = cache_.get_memory();
-    results_[index] = memory.find_derived<FragmentResult>(object.get_extent(), request_.fragment);
-    if (results_[index]) co_return Status();
-    FragmentResult result;
-    CO_RETURN_IF_ERROR(co_await reader_->read_rows(entry, query_.limit, result.bytes));
-    if (reader_->is_declined()) co_return Status();
-    if (!query_.total_roles.empty()) {
-      CO_ASSIGN_OR_RETURN(result.bytes,
-                          compute_totals(result.bytes, rows_.types, query_.total_roles));
+  bool has_shared_limit() const {
+    return request_.shared_limit > 0 && query_.key_ranges.size() == 1;
+  }
+
+  Task<Status> wait_for_inputs() {
+    auto& inputs = request_.inputs;
+    if (admission_.is_required(inputs.size())) {
+      CO_RETURN_IF_ERROR(co_await admission_.wait_for_admission(LookupAdmission::Role::kFragment,
+                                                                inputs.size(), nullptr));
     }
-    results_[index] =
-        memory.insert_derived(object.get_extent(), request_.fragment, std::move(result));
+    if (!has_shared_limit()) co_return Status();
+    CO_ASSIGN_OR_RETURN(
+        const std::size_t count,
+        co_await count_manifests_for_limit(cache_, inputs, rows_.bounds, query_.key_ranges.front(),
+                                           request_.shared_limit));
+    inputs.resize(count);
     co_return Status();
   }
 
   ObjectCache& cache_;
   FragmentRequest request_;
   /// One for each input.
-  absl::InlinedVector<std::shared_ptr<const FragmentResult>, 1> results_;
+  absl::InlinedVector<SharedBytes, 1> results_;
   RowRequest rows_;
   RowQuery& query_ = rows_.query;
   std::optional<ManifestRowReader> reader_;
+  std::optional<TotalsMerger> merger_;
+  LookupAdmission admission_;
 };
 
 }  // namespace
@@ -132,7 +158,15 @@ Task<Result<SharedBytes>> answer_fragment_request(ObjectCache& cache, std::strin
                                                   RequestOptions options) {
   FragmentEvaluator evaluator(cache);
   CO_RETURN_IF_ERROR(evaluator.parse_request(body, options));
-  co_return co_await evaluator.evaluate_inputs();
+  CO_COMPLETE(evaluator.select_inputs());
+  const auto indexes = evaluator.find_cached_results();
+  const auto evaluate = [&](std::size_t ordinal) {
+    return evaluator.evaluate_input(indexes[ordinal]);
+  };
+  if (indexes.size() == 1) CO_RETURN_IF_ERROR(co_await evaluate(0));
+  if (indexes.size() > 1)
+    CO_RETURN_IF_ERROR(co_await run_concurrently(indexes.size(), kMaxConcurrentReads, evaluate));
+  co_return evaluator.take_reply();
 }
 
 }  // namespace fenceline

@@ -64,18 +64,18 @@ Status visit_row_groups(
 std::string encode_fragment(const RowQuery& query, std::span<const ChunkType> types,
                             std::span<const KeyRange> search_ranges, const KeyRange& bounds);
 
-/// The matches of one fragment in one manifest, in key order. A record with two sized fields for
-/// each row group: its slice (row_group_slice.h), and a proto::AbsentColumns. With totals, a third
-/// field has the weights of the rows, or is empty if they are not merged.
-struct FragmentResult {
-  std::size_t get_memory_size() const { return bytes.capacity(); }
+/// A record with a sized result for each input of a request. A result has the matches in one
+/// manifest, in key order: two sized fields for each row group, which are its slice
+/// (row_group_slice.h) and a proto::AbsentColumns. With totals, a third field has the weights of
+/// the rows, or is empty if they are not merged.
+struct FragmentReply {
+  std::size_t get_memory_size() const { return sizeof(std::string) + bytes.size(); }
 
-  std::string bytes;
+  SharedBytes bytes;
 };
 
-/// The handler of PeerRequestKind::kFragment, which returns a record with a sized FragmentResult
-/// for each input, or no bytes if the request would read too much. It asks peers only for extents.
-/// Keeps the code of an error.
+/// The handler of PeerRequestKind::kFragment, which returns the bytes of a FragmentReply, or none
+/// if the request would read too much. It asks peers only for extents. Keeps the code of an error.
 Task<Result<SharedBytes>> answer_fragment_request(ObjectCache& cache, std::string body,
                                                   RequestOptions options);
 

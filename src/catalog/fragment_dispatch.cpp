@@ -28,22 +28,6 @@ prometheus::Counter& get_slice_counter(const std::string& source) {
                      {{"source", source}});
 }
 
-/// Evaluates the request here if this server is the owner, or if the owner gives no usable answer.
-Task<Result<SharedBytes>> send_fragment(ObjectCache& cache, Placement placement, std::string body,
-                                        std::size_t input_count, bool is_owner) {
-  static auto& peer_count = get_slice_counter("peer");
-  static auto& local_count = get_slice_counter("local");
-  PeerReply reply;
-  if (!is_owner) {
-    PeerRequest request{PeerRequestKind::kFragment, RequestClass::kLookup, body};
-    reply = co_await cache.get_pool().ask_owner(std::move(placement), std::move(request));
-  }
-  (reply ? peer_count : local_count).Increment(static_cast<double>(input_count));
-  if (reply) co_return *std::move(reply);
-  const RequestOptions options{RequestClass::kLookup};
-  co_return co_await answer_fragment_request(cache, std::move(body), options);
-}
-
 /// Divides one lookup into fragments, and collects their results.
 class FragmentDispatcher {
  public:
@@ -59,7 +43,8 @@ class FragmentDispatcher {
   }
 
   /// Returns false if the lookup covers too many key ranges.
-  bool add_sources(std::span<const ManifestCandidate> sources) {
+  bool add_sources(std::vector<ManifestCandidate> candidates) {
+    const std::span<const ManifestCandidate> sources = sources_ = std::move(candidates);
     inputs_.reserve(sources.size());
     const std::size_t max_input_count =
         query_.limit.is_limited() ? kMaxLimitedInputCount : sources.size() + kMaxExtraRowGroupCount;
@@ -81,22 +66,50 @@ class FragmentDispatcher {
     return true;
   }
 
+  /// Completes rounds with the replies in memory. Returns true if `requests_` must be sent next.
   /// With a limit, each round doubles the inputs that it requests for a partition.
-  /// Returns nothing if an owner declines, or if a result is malformed.
-  Task<Result<std::optional<OwnerRows>>> fetch_batches() {
-    const auto fetch = [this](std::size_t index) { return fetch_results(requests_[index]); };
-    for (std::size_t step = query_.limit.is_limited() ? 1 : inputs_.size(); !is_declined_;
-         step *= 2) {
-      shared_limit_.is_limited() ? request_leading_inputs() : request_inputs(step);
-      std::erase_if(requests_, [](const Request& request) { return request.inputs.empty(); });
-      if (requests_.empty()) break;
-      CO_RETURN_IF_ERROR(
-          co_await run_concurrently(requests_.size(), kMaxConcurrentRequests, fetch));
+  bool prepare_requests() {
+    while (!is_declined_) {
       requests_.clear();
+      step_ = query_.limit.is_limited() ? std::clamp(step_ * 2, 1UZ, kMaxLimitedInputCount)
+                                        : inputs_.size();
+      shared_limit_.is_limited() ? request_leading_inputs() : request_inputs(step_);
+      if (requests_.empty()) return false;
+      std::size_t missing_count = 0;
+      for (Request& request : requests_) missing_count += apply_cached_reply(request) ? 0 : 1;
+      if (missing_count > 0) return !is_declined_;
     }
-    if (is_declined_) co_return std::nullopt;
-    OwnerRows rows;
-    rows.batches.reserve(inputs_.size());
+    return false;
+  }
+
+  /// Runs the remaining rounds after `prepare_requests`, and then `collect_rows`.
+  static Task<Status> fetch_rows(std::unique_ptr<FragmentDispatcher> dispatcher,
+                                 std::optional<OwnerRows>& rows) {
+    const std::vector<Request>& requests = dispatcher->requests_;
+    do {
+      if (requests.size() == 1) {
+        // This is `fetch_reply`, without its coroutine frame.
+        CO_ASSIGN_OR_RETURN(const OwnerAnswer answer,
+                            co_await dispatcher->send_request(requests[0]));
+        dispatcher->apply_answer(requests[0], answer);
+      } else {
+        const auto fetch = [&](std::size_t index) {
+          return dispatcher->fetch_reply(requests[index]);
+        };
+        CO_RETURN_IF_ERROR(
+            co_await run_concurrently(requests.size(), kMaxConcurrentRequests, fetch));
+      }
+    } while (dispatcher->prepare_requests());
+    dispatcher->collect_rows(rows);
+    co_return Status();
+  }
+
+  /// Leaves `result` unset if an owner has declined, or if a reply is malformed.
+  void collect_rows(std::optional<OwnerRows>& result) {
+    if (is_declined_) return;
+    OwnerRows& rows = result.emplace();
+    rows.batches.reserve(totals_ ? 1 : inputs_.size());
+    if (totals_) rows.batches.push_back(totals_->take_batch());
     const std::size_t read_count = inputs_.size() - omitted_count_;
     if (omitted_count_ > 0) {
       rows.first_unread_partition =
@@ -104,12 +117,12 @@ class FragmentDispatcher {
     }
     for (Input& input :
          std::span(inputs_).subspan(shared_limit_.is_backward ? omitted_count_ : 0, read_count)) {
-      if (input.batches.empty()) continue;
+      if (input.row_group_count == 0) continue;
+      rows.row_group_count += input.row_group_count;
       std::ranges::move(input.batches, std::back_inserter(rows.batches));
       if (rows.partitions.empty() || rows.partitions.back() != input.source->partition_index)
         rows.partitions.push_back(input.source->partition_index);
     }
-    co_return rows;
   }
 
  private:
@@ -118,6 +131,7 @@ class FragmentDispatcher {
     const ManifestCandidate* source = nullptr;
     std::size_t range_index = 0;
     bool has_result = false;
+    std::size_t row_group_count = 0;
     std::size_t row_count = 0;
     absl::InlinedVector<RowBatch, 1> batches;
   };
@@ -125,10 +139,12 @@ class FragmentDispatcher {
   struct Request {
     std::size_t range_index = 0;
     std::span<const KeyRange> search_ranges;
-    std::string fragment;
-    /// Those whose results are not in memory.
-    absl::InlinedVector<Input*, 2> inputs;
+    absl::InlinedVector<Input*, 12> inputs;
     std::size_t shared_limit = 0;
+    /// With the manifest of the first input, the cache key of the reply. It begins with the
+    /// fragment, and for one input it is the owner's key too.
+    std::string key;
+    std::size_t fragment_size = 0;
   };
 
   /// Offers the next inputs of one key range to its owner, which reads those that the limit needs.
@@ -151,7 +167,7 @@ class FragmentDispatcher {
       if (first_missing != nullptr && first_missing->range_index != input.range_index) break;
       if (!input.has_result) {
         Request& request = request_input(input);
-        if (!input.has_result && first_missing == nullptr) {
+        if (first_missing == nullptr) {
           first_missing = &input;
           request.shared_limit =
               (std::max(shared_limit_.count, row_count + 1) - row_count) * factor;
@@ -181,77 +197,105 @@ class FragmentDispatcher {
     }
   }
 
-  /// Returns the request that `input` joins unless its result is in memory.
+  /// Returns the request that `input` joins.
   Request& request_input(Input& input) {
-    static auto& memory_count = get_slice_counter("memory");
-    const ManifestCandidate& source = *input.source;
-    auto request = std::ranges::find_if(requests_, [&](const Request& known) {
-      return known.range_index == input.range_index &&
-             known.search_ranges.data() == source.search_ranges.data();
+    const std::span<const KeyRange> search_ranges = input.source->search_ranges;
+    const auto known = std::ranges::find_if(requests_, [&](const Request& request) {
+      return request.range_index == input.range_index &&
+             request.search_ranges.data() == search_ranges.data();
     });
-    if (request == requests_.end()) {
-      request =
-          requests_.insert(request, {input.range_index, source.search_ranges,
-                                     encode_fragment(query_, types_, source.search_ranges,
-                                                     plan_->get_key_bounds(input.range_index))});
-    }
-    const auto cached = cache_->get_memory().find_derived<FragmentResult>(
-        source.entry.object.get_extent(), request->fragment);
-    if (cached) {
-      memory_count.Increment();
-      decode_result(cached->bytes, input);
-    } else {
-      request->inputs.push_back(&input);
-    }
-    return *request;
+    Request& request = known != requests_.end()
+                           ? *known
+                           : requests_.emplace_back(input.range_index, search_ranges);
+    request.inputs.push_back(&input);
+    return request;
   }
 
-  /// Returns the body of `request`, and sets its `placement`.
-  std::string encode_request(const Request& request, Placement& placement) const {
-    FragmentRequest message{.fragment = request.fragment, .shared_limit = request.shared_limit};
+  static Extent get_key_extent(const Request& request) {
+    return request.inputs.front()->source->entry.object.get_extent();
+  }
+
+  /// Sets the key of `request`, and returns whether its reply was in memory.
+  bool apply_cached_reply(Request& request) {
+    static auto& memory_count = get_slice_counter("memory");
+    request.key = encode_fragment(query_, types_, request.search_ranges,
+                                  plan_->get_key_bounds(request.range_index));
+    request.fragment_size = request.key.size();
+    if (request.inputs.size() > 1) append_varint(request.key, request.shared_limit);
+    for (const Input* input : std::span(request.inputs).subspan(1))
+      append_reference(request.key, input->source->entry.object);
+    const auto cached =
+        cache_->get_memory().find_derived<FragmentReply>(get_key_extent(request), request.key);
+    if (cached) memory_count.Increment(static_cast<double>(decode_reply(request, cached->bytes)));
+    return cached != nullptr;
+  }
+
+  Task<Result<OwnerAnswer>> send_request(const Request& request) const {
+    FragmentRequest message{
+        .fragment = std::string_view(request.key).substr(0, request.fragment_size),
+        .shared_limit = request.shared_limit};
+    const ColumnMask columns = make_column_mask(query_.columns);
     message.inputs.reserve(request.inputs.size());
     std::size_t copy_count = std::numeric_limits<std::size_t>::max();
     for (const Input* requested : request.inputs) {
       const ManifestCandidate& source = *requested->source;
       message.inputs.push_back(source.entry);
       copy_count = std::min<std::size_t>(
-          copy_count,
-          plan_->count_copies(find_residency_target(*plan_, table_, source.partition_index),
-                              make_column_mask(query_.columns)));
+          copy_count, plan_->count_copies(
+                          find_residency_target(*plan_, table_, source.partition_index), columns));
     }
-    placement = plan_->make_placement(table_.table_id, request.range_index, copy_count);
-    message.placement = placement;
-    return encode_fragment_request(message);
+    message.placement = plan_->make_placement(table_.table_id, request.range_index, copy_count);
+    PeerRequest encoded{PeerRequestKind::kFragment, RequestClass::kLookup,
+                        encode_fragment_request(message)};
+    return cache_.ask_owner(
+        {std::move(message.placement), std::move(encoded), answer_fragment_request});
   }
 
-  Task<Status> fetch_results(const Request& request) {
-    Placement placement;
-    std::string body = encode_request(request, placement);
-    const bool is_owner = !cache_->get_pool().find_owner(placement);
-    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await cache_.await_read(send_fragment(
-                                                     *cache_, std::move(placement), std::move(body),
-                                                     request.inputs.size(), is_owner)));
-    RecordReader reply(bytes.get_view());
-    for (Input* input : request.inputs) {
-      if (reply.is_at_end() && request.shared_limit > 0 && input != request.inputs.front()) break;
-      is_declined_ |= reply.is_at_end();
-      const std::string_view result = reply.read_sized_bytes();
-      decode_result(result, *input);
-      // An owner has cached its own result.
-      if (is_declined_ || is_owner) continue;
-      cache_->get_memory().insert_derived(input->source->entry.object.get_extent(),
-                                          request.fragment, FragmentResult{std::string(result)});
-    }
+  Task<Status> fetch_reply(const Request& request) {
+    if (request.inputs.front()->has_result) co_return Status();
+    CO_ASSIGN_OR_RETURN(const OwnerAnswer answer, co_await send_request(request));
+    apply_answer(request, answer);
     co_return Status();
+  }
+
+  void apply_answer(const Request& request, const OwnerAnswer& answer) {
+    static auto& peer_count = get_slice_counter("peer");
+    static auto& local_count = get_slice_counter("local");
+    (answer.is_local ? local_count : peer_count)
+        .Increment(static_cast<double>(request.inputs.size()));
+    decode_reply(request, answer.bytes);
+    // An evaluation has cached the result of each input.
+    if (is_declined_ || (answer.is_local && request.inputs.size() == 1)) return;
+    cache_->get_memory().insert_derived(get_key_extent(request), request.key,
+                                        FragmentReply{answer.bytes});
+  }
+
+  /// Returns the number of the inputs that `bytes` have a result for.
+  std::size_t decode_reply(const Request& request, const SharedBytes& bytes) {
+    std::size_t count = 0;
+    for (RecordReader reply(bytes.get_view()); !reply.is_at_end() && count < request.inputs.size();
+         ++count)
+      decode_result(reply.read_sized_bytes(), *request.inputs[count]);
+    is_declined_ |= count < (request.shared_limit > 0 ? 1 : request.inputs.size());
+    return count;
   }
 
   void decode_result(std::string_view bytes, Input& input) {
     input.has_result = true;
-    for (RecordReader result(bytes); !result.is_at_end();) {
+    const bool has_totals = !query_.total_roles.empty();
+    for (RecordReader result(bytes); !result.is_at_end() && !is_declined_;
+         ++input.row_group_count) {
       const std::string_view slice = result.read_sized_bytes();
-      Result<RowBatch> batch = decode_rows(slice, result.read_sized_bytes());
-      is_declined_ |= !batch || (!query_.total_roles.empty() &&
-                                 !append_weights(result.read_sized_bytes(), *batch));
+      const std::string_view absent_columns = result.read_sized_bytes();
+      const std::string_view weights = has_totals ? result.read_sized_bytes() : "";
+      if (has_totals && absent_columns.empty() && !query_.limit.is_limited() &&
+          !shared_limit_.is_limited()) {
+        if (!totals_) totals_.emplace(types_);
+        is_declined_ = !totals_->append_rows(slice, weights);
+        continue;
+      }
+      Result<RowBatch> batch = decode_rows(slice, absent_columns);
+      is_declined_ = !batch || (!weights.empty() && !append_weights(weights, *batch));
       if (batch) input.row_count += input.batches.emplace_back(*std::move(batch)).row_count;
     }
   }
@@ -289,24 +333,29 @@ class FragmentDispatcher {
   /// One plan divides the whole lookup, so that exactly one range returns each row group.
   std::shared_ptr<const TablePlan> plan_;
   ColumnList<ChunkType> types_;
-  absl::InlinedVector<Input, 1> inputs_;
+  std::vector<ManifestCandidate> sources_;
+  std::vector<Input> inputs_;
+  /// Those of the current round.
   std::vector<Request> requests_;
   /// The inputs that the shared limit does not need.
   std::size_t omitted_count_ = 0;
   std::size_t round_count_ = 0;
+  std::size_t step_ = 0;
+  std::optional<TotalsCollector> totals_;
   bool is_declined_ = false;
 };
 
 }  // namespace
 
-Task<Result<std::optional<OwnerRows>>> read_from_owners(CacheReader cache,
-                                                        const TableVersion& table,
-                                                        const RowQuery& query,
-                                                        std::span<const ManifestCandidate> sources,
-                                                        MatchLimit shared_limit) {
-  FragmentDispatcher dispatcher(cache, table, query, shared_limit);
-  if (!dispatcher.add_sources(sources)) co_return std::nullopt;
-  co_return co_await dispatcher.fetch_batches();
+EagerTask read_from_owners(CacheReader cache, const TableVersion& table, const RowQuery& query,
+                           std::vector<ManifestCandidate> sources, MatchLimit shared_limit,
+                           std::optional<OwnerRows>& rows) {
+  auto dispatcher = std::make_unique<FragmentDispatcher>(cache, table, query, shared_limit);
+  if (!dispatcher->add_sources(std::move(sources))) return {};
+  if (dispatcher->prepare_requests())
+    return FragmentDispatcher::fetch_rows(std::move(dispatcher), rows);
+  dispatcher->collect_rows(rows);
+  return {};
 }
 
 }  // namespace fenceline

@@ -6,6 +6,7 @@
 
 #include "catalog/fragment.h"
 #include "catalog/table_version.h"
+#include "common/eager_task.h"
 
 namespace fenceline {
 
@@ -20,22 +21,21 @@ struct ManifestCandidate {
 };
 
 struct OwnerRows {
-  /// One for each row group, in key order within each source.
+  /// One for each row group, in key order within each source. Totals may share one.
   std::vector<RowBatch> batches;
+  std::size_t row_group_count = 0;
   /// The indexes of the partitions of `batches`, without duplicates.
   absl::InlinedVector<std::size_t, 16> partitions;
   /// The first one that the shared limit has omitted, in its direction.
   std::optional<std::size_t> first_unread_partition;
 };
 
-/// Returns the rows of `query` in `sources`. Sends one message to the owner of each key range whose
-/// results are not in memory. Returns nothing if that would read too much. Omits the partitions
-/// that follow those with `shared_limit.count` rows; a limit of the query has the same direction.
-/// The table has a primary key, and the caller's executor has one thread.
-Task<Result<std::optional<OwnerRows>>> read_from_owners(CacheReader cache,
-                                                        const TableVersion& table,
-                                                        const RowQuery& query,
-                                                        std::span<const ManifestCandidate> sources,
-                                                        MatchLimit shared_limit = {});
+/// Sets `rows` to those of `query` in `sources`. Sends one message to the owner of each key range,
+/// unless its reply is in memory. Leaves `rows` unset if that would read too much. Omits the
+/// partitions that follow those with `shared_limit.count` rows; a limit of the query has the same
+/// direction. The table has a primary key, and the caller's executor has one thread.
+EagerTask read_from_owners(CacheReader cache, const TableVersion& table, const RowQuery& query,
+                           std::vector<ManifestCandidate> sources, MatchLimit shared_limit,
+                           std::optional<OwnerRows>& rows);
 
 }  // namespace fenceline

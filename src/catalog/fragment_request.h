@@ -6,7 +6,7 @@
 namespace fenceline {
 
 struct FragmentRequest {
-  /// A result of `encode_fragment`. Together with a manifest, the cache key of a FragmentResult.
+  /// A result of `encode_fragment`. Together with a manifest, the cache key of a FragmentReply.
   std::string_view fragment;
   /// Only their `object` and `inline_bytes` are sent.
   absl::InlinedVector<ManifestEntry, 1> inputs;

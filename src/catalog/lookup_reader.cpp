@@ -84,7 +84,8 @@ class LookupReader {
 
   /// With a limit, each round visits more partitions than the last. They grow faster if key counts
   /// keep a round from reading more row groups than it needs.
-  Task<Status> read_partitions() {
+  /// `owner` holds this reader.
+  Task<Status> read_partitions([[maybe_unused]] std::unique_ptr<LookupReader> owner) {
     bool uses_slices = scan_.prefers_slices(limit_.is_limited());
     const bool is_limited =
         required_row_count_ != MatchLimit::kUnlimited && (!is_merging() || partition_order_);
@@ -112,10 +113,11 @@ class LookupReader {
       if (uses_slices) {
         MatchLimit shared_limit{.is_backward = limit_.is_backward};
         if (shares_limit) shared_limit.count = (required_row_count_ - final_count) * limit_factor;
-        CO_ASSIGN_OR_RETURN(auto slices, co_await scan_.read_slices(partitions, shared_limit));
+        std::optional<OwnerRows> slices;
+        CO_COMPLETE(scan_.read_slices(partitions, shared_limit, slices));
         uses_slices = slices.has_value();
         if (slices) {
-          usage_.row_group_count += slices->batches.size();
+          usage_.row_group_count += slices->row_group_count;
           std::ranges::copy(slices->partitions, std::back_inserter(read_partitions_));
           add_batches(slices->batches, true);
         }
@@ -335,17 +337,20 @@ class LookupReader {
 
 }  // namespace
 
-Task<Status> read_lookup_rows(TableScan& scan, MatchLimit limit, const LookupOrder& order,
-                              LookupUsage& usage, LookupRows& result) {
-  if (limit.count == 0) co_return Status();
+EagerTask read_lookup_rows(TableScan& scan, MatchLimit limit, const LookupOrder& order,
+                           LookupUsage& usage, LookupRows& result) {
+  if (limit.count == 0) return {};
   // The other limits would apply only once all manifests of those partitions are in memory.
   if (scan.get_unindexed_size() > LookupUsage::kMaxReadSize) {
     usage.has_exceeded_limits = true;
-    co_return Status();
+    return {};
   }
-  if (scan.can_apply_index()) CO_RETURN_IF_ERROR(co_await scan.apply_index());
-  LookupReader reader(scan, limit, order, usage, result);
-  co_return co_await reader.read_partitions();
+  EagerTask probe = scan.can_apply_index() ? scan.apply_index() : EagerTask();
+  return std::move(probe).continue_with([&, limit]() -> EagerTask {
+    auto owner = std::make_unique<LookupReader>(scan, limit, order, usage, result);
+    LookupReader& reader = *owner;
+    return reader.read_partitions(std::move(owner));
+  });
 }
 
 }  // namespace fenceline

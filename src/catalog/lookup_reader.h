@@ -67,7 +67,7 @@ struct LookupOrder {
 /// Appends to `result` the first `limit.count` rows of `scan` that satisfy its column constraints,
 /// in `order`, which `limit` may reverse. Stops early once `usage` exceeds its limits. The caller's
 /// executor has one thread.
-Task<Status> read_lookup_rows(TableScan& scan, MatchLimit limit, const LookupOrder& order,
-                              LookupUsage& usage, LookupRows& result);
+EagerTask read_lookup_rows(TableScan& scan, MatchLimit limit, const LookupOrder& order,
+                           LookupUsage& usage, LookupRows& result);
 
 }  // namespace fenceline

@@ -30,7 +30,7 @@ struct RowRequest {
 /// Reads the manifests of one request, concurrently or not. Used from one thread at a time. Its
 /// arguments must outlive it.
 ///
-/// A read appends the bytes of a `FragmentResult` to `output`, and returns the number of its rows
+/// A read appends one result of a `FragmentReply` to `output`, and returns the number of its rows
 /// that certainly match. `limit` replaces that of the query.
 class ManifestRowReader {
  public:

@@ -29,6 +29,16 @@ PartitionView PartitionMap::get_view(std::size_t index) const {
   return pages_[page]->get_view(index - get_page_start(page));
 }
 
+std::string_view PartitionMap::get_lower_bound(std::size_t index) const {
+  const std::size_t page = find_page(index);
+  return pages_[page]->get_lower_bound(index - get_page_start(page));
+}
+
+std::optional<std::string_view> PartitionMap::find_summaries(std::size_t index) const {
+  const std::size_t page = find_page(index);
+  return pages_[page]->find_summaries(index - get_page_start(page));
+}
+
 std::optional<std::size_t> PartitionMap::find_by_name(std::string_view name) const {
   std::size_t index = 0;
   for (const auto& page : pages_) {

@@ -25,6 +25,9 @@ class PartitionMap {
   std::size_t size() const { return page_ends_.empty() ? 0 : page_ends_.back(); }
   /// The view is valid until the map changes.
   PartitionView get_view(std::size_t index) const;
+  /// These two are cheaper. See `PartitionPage`.
+  std::string_view get_lower_bound(std::size_t index) const;
+  std::optional<std::string_view> find_summaries(std::size_t index) const;
   Partition operator[](std::size_t index) const { return get_view(index).copy_partition(); }
   std::span<const std::shared_ptr<const PartitionPage>> get_pages() const { return pages_; }
 

@@ -9,8 +9,16 @@ namespace {
 constexpr char kIndexesTag = 'I';
 /// A manifest list of up to this size is searched sequentially.
 constexpr std::size_t kMaxSequentialListSize = 1024;
+/// The summaries of fewer partitions are searched without their prefixes.
+constexpr std::size_t kMinPrefixCount = 16;
 
 }  // namespace
+
+std::uint64_t get_key_prefix(std::string_view key) {
+  char bytes[sizeof(std::uint64_t)] = {};
+  key.copy(bytes, sizeof(bytes));
+  return load_big_endian<std::uint64_t>(bytes);
+}
 
 bool Partition::contains(std::string_view value) const {
   return list_values.empty() ? bounds.contains(value)
@@ -87,13 +95,33 @@ void PartitionPage::summarize_partitions() {
   }
   if (summary_lists.empty()) return;
   const std::vector<ColumnSummary> first = unpack_summaries(summary_lists.front());
-  summaries_ = pack_summaries(
-      merge_summaries(summary_lists, first | std::views::transform(&ColumnSummary::column)));
+  const std::vector<ColumnSummary> merged =
+      merge_summaries(summary_lists, first | std::views::transform(&ColumnSummary::column));
+  summaries_ = pack_summaries(merged);
+  if (size() < kMinPrefixCount) return;
+  prefixes_ = std::make_shared<PrefixCache>();
+  for (const ColumnSummary& summary : merged) prefixes_->columns.try_emplace(summary.column);
+}
+
+std::span<const BoundPrefixes> PartitionPage::find_bound_prefixes(ColumnId column) const {
+  if (!prefixes_) return {};
+  const auto entry = prefixes_->columns.find(column);
+  if (entry == prefixes_->columns.end()) return {};
+  const std::scoped_lock lock(prefixes_->mutex);
+  if (!entry->second.empty()) return entry->second;
+  entry->second.resize(size());
+  for (std::size_t index = 0; index < size(); ++index) {
+    const auto summary = find_summary(find_summaries(index).value_or(""), column);
+    if (summary && !summary->minimum.empty())
+      entry->second[index] = {get_key_prefix(summary->minimum), get_key_prefix(summary->maximum)};
+  }
+  return entry->second;
 }
 
 std::size_t PartitionPage::get_memory_size() const {
   std::size_t size = sizeof(*this) + records_.capacity() +
                      offsets_.capacity() * sizeof(offsets_[0]) + summaries_.capacity();
+  if (prefixes_) size += prefixes_->columns.size() * offsets_.size() * sizeof(BoundPrefixes);
   for (const std::vector<ManifestPosition>& positions : manifest_positions_)
     size += sizeof(std::vector<ManifestPosition>) + positions.capacity() * sizeof(ManifestPosition);
   return size;

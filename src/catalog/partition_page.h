@@ -1,7 +1,11 @@
 #pragma once
 
+#include <map>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -37,6 +41,15 @@ struct PartitionView {
   ContentView content;
 };
 
+/// Returns the first 8 bytes of `key`, padded with zeros. A smaller result implies a smaller key.
+std::uint64_t get_key_prefix(std::string_view key);
+
+/// The `get_key_prefix` of a summary's bounds. The defaults stand for no values.
+struct BoundPrefixes {
+  std::uint64_t minimum = ~std::uint64_t{0};
+  std::uint64_t maximum = 0;
+};
+
 /// Returns the record of `partition`. The records of a page are concatenated.
 std::string encode_partition(const Partition& partition);
 
@@ -67,11 +80,19 @@ class PartitionPage {
 
   /// Packed. Lets a lookup by index skip the whole page.
   std::string_view get_summaries() const { return summaries_; }
+  /// Returns one element for each partition, which the first call computes. Returns none if the
+  /// page is small, or `get_summaries` lacks `column`. Thread-safe.
+  std::span<const BoundPrefixes> find_bound_prefixes(ColumnId column) const;
 
   /// Absent until the page is stored as an object of its own.
   std::optional<ObjectReference> reference;
 
  private:
+  struct PrefixCache {
+    std::mutex mutex;
+    std::map<ColumnId, std::vector<BoundPrefixes>> columns;
+  };
+
   RecordReader open_record(std::size_t index) const;
   void summarize_partitions();
 
@@ -79,6 +100,8 @@ class PartitionPage {
   /// Where each record starts, and where the last one ends.
   std::vector<std::uint32_t> offsets_;
   std::string summaries_;
+  /// Null for a small page. It has a key for each column of `summaries_`.
+  std::shared_ptr<PrefixCache> prefixes_;
   /// By partition, up to the last one with a long manifest list.
   std::vector<std::vector<ManifestPosition>> manifest_positions_;
 };

@@ -17,8 +17,7 @@ void record_partition_reads(ObjectCache& cache, const TableVersion& table,
       static_cast<double>(statement_count) * (is_background(request_class) ? kScanWeight : 1);
   const ColumnMask mask = make_column_mask(columns);
   for (const std::size_t index : partitions)
-    sampler.add_sample(table.table_id, table.partitions.get_view(index).lower_bound, mask,
-                       read_count);
+    sampler.add_sample(table.table_id, table.partitions.get_lower_bound(index), mask, read_count);
 }
 
 }  // namespace fenceline

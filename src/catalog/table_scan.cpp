@@ -70,6 +70,34 @@ std::vector<std::size_t> find_matching_partitions(const PartitionMap& map,
   return indexes;
 }
 
+/// Appends the partitions of `page` whose summaries match. The first one has index `page_start`.
+void append_matching_partitions(const PartitionPage& page, std::size_t page_start,
+                                const ScanConstraints& constraints,
+                                std::vector<std::size_t>& indexes) {
+  std::span<const BoundPrefixes> bounds;
+  std::uint64_t lower = 0;
+  std::uint64_t upper = 0;
+  for (const ColumnConstraint& constraint : constraints.get_all()) {
+    if (!bounds.empty() || constraint.ranges.size() != 1) continue;
+    const KeyRange& range = constraint.ranges.front();
+    bounds = page.find_bound_prefixes(constraint.column);
+    lower = get_key_prefix(range.lower);
+    upper = range.upper ? get_key_prefix(*range.upper) : ~std::uint64_t{0};
+  }
+  const bool has_one_range = !bounds.empty() && constraints.get_all().size() == 1;
+  if (indexes.empty()) indexes.reserve(page.size());
+  for (std::size_t index = 0, count = page.size(); index < count; ++index) {
+    // Equal prefixes decide nothing.
+    if (!bounds.empty() && (lower > bounds[index].maximum || upper < bounds[index].minimum))
+      continue;
+    if (!has_one_range || lower == bounds[index].maximum || upper == bounds[index].minimum) {
+      const std::optional<std::string_view> summaries = page.find_summaries(index);
+      if (!summaries || !constraints.may_match(*summaries)) continue;
+    }
+    indexes.push_back(page_start + index);
+  }
+}
+
 }  // namespace
 
 TableScan::TableScan(CacheReader cache, std::shared_ptr<const TableVersion> table,
@@ -118,20 +146,15 @@ void TableScan::select_partitions() {
           constraints_.find(table_->definition->partition_column)) {
     partitions_ = find_matching_partitions(map, *constraint);
     std::erase_if(partitions_, [&](std::size_t index) {
-      const ContentView content = map.get_view(index).content;
-      return content.is_empty() || !constraints_.may_match(content.summaries);
+      const std::optional<std::string_view> summaries = map.find_summaries(index);
+      return !summaries || !constraints_.may_match(*summaries);
     });
     return;
   }
   std::size_t page_start = 0;
   for (const auto& page : map.get_pages()) {
-    if (constraints_.may_match(page->get_summaries())) {
-      for (std::size_t index = 0; index < page->size(); ++index) {
-        const std::optional<std::string_view> summaries = page->find_summaries(index);
-        if (summaries && constraints_.may_match(*summaries))
-          partitions_.push_back(page_start + index);
-      }
-    }
+    if (constraints_.may_match(page->get_summaries()))
+      append_matching_partitions(*page, page_start, constraints_, partitions_);
     page_start += page->size();
   }
 }
@@ -401,12 +424,6 @@ bool TableScan::prefers_slices(bool has_limit) const {
   const ColumnConstraint* key_constraint = constraints_.find(primary_key.front());
   return !query_.filter_values.empty() || query_.limit.is_limited() ||
          (key_constraint != nullptr && (key_constraint->has_only_points || !has_limit));
-}
-
-Task<Result<std::optional<OwnerRows>>> TableScan::read_slices(
-    std::span<const std::size_t> partitions, MatchLimit shared_limit) const {
-  const std::vector<ManifestCandidate> sources = select_manifests(partitions);
-  co_return co_await read_from_owners(cache_, *table_, query_, sources, shared_limit);
 }
 
 }  // namespace fenceline

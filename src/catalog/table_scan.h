@@ -101,8 +101,11 @@ class TableScan {
   bool prefers_slices(bool has_limit) const;
   /// Has the owners of the key ranges select the rows of `partitions`, without reading a manifest
   /// here. See `read_from_owners`. The offsets of the batches do not identify rows.
-  Task<Result<std::optional<OwnerRows>>> read_slices(std::span<const std::size_t> partitions,
-                                                     MatchLimit shared_limit = {}) const;
+  EagerTask read_slices(std::span<const std::size_t> partitions, MatchLimit shared_limit,
+                        std::optional<OwnerRows>& rows) const {
+    return read_from_owners(cache_, *table_, query_, select_manifests(partitions), shared_limit,
+                            rows);
+  }
 
  private:
   bool matches_whole_key_range() const;

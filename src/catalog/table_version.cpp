@@ -51,7 +51,7 @@ std::size_t TableVersion::get_memory_size() const {
 
 const ResidencyTarget& find_residency_target(const TablePlan& plan, const TableVersion& table,
                                              std::size_t partition_index) {
-  return plan.find_target(table.partitions.get_view(partition_index).lower_bound);
+  return plan.find_target(table.partitions.get_lower_bound(partition_index));
 }
 
 std::string encode_table_version(const TableVersion& version) {

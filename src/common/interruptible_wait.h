@@ -34,14 +34,21 @@ Task<> publish_result(Task<T> task, AsyncValue<T> target) {
 
 }  // namespace detail
 
+/// `task` must not refer to the caller's state.
+template <typename T>
+AsyncValue<Result<T>> start_in_background(const Executor& executor, Task<Result<T>> task) {
+  AsyncValue<Result<T>> value;
+  spawn_task(executor, detail::publish_result(await_without_exceptions(std::move(task)), value));
+  return value;
+}
+
 /// Returns the result of `task`. After an interruption, `task` runs to its end in the background,
 /// so other tasks that share its work are unaffected. It must not refer to the caller's state.
 template <typename T>
 Task<Result<T>> run_interruptibly(Task<Result<T>> task, const Interruption& interruption) {
   CO_RETURN_IF_ERROR(interruption.check());
-  const AsyncValue<Result<T>> value;
   const Executor executor = co_await asio::this_coro::executor;
-  spawn_task(executor, detail::publish_result(await_without_exceptions(std::move(task)), value));
+  const auto value = start_in_background(executor, std::move(task));
   CO_ASSIGN_OR_RETURN(Result<T> result, co_await wait_interruptibly(value, interruption));
   co_return result;
 }

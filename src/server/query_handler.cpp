@@ -165,7 +165,7 @@ Task<Status> QueryHandler::run() {
     }
     Status status = frame_status_;
     try {
-      if (Continuation rest = status ? handle_message(frame) : Continuation(); rest.is_pending())
+      if (EagerTask rest = status ? handle_message(frame) : EagerTask(); rest.is_pending())
         status = co_await std::move(rest).take_task();
     } catch (...) {
       status = translate_current_exception();
@@ -249,12 +249,12 @@ Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline, Deadline wake_ti
   }
 }
 
-Continuation QueryHandler::finish_implicit_transaction() {
+EagerTask QueryHandler::finish_implicit_transaction() {
   if (session_.try_finish_implicit_transaction()) return {};
   return session_.finish_implicit_transaction();
 }
 
-Continuation QueryHandler::handle_message(const Frame& frame) {
+EagerTask QueryHandler::handle_message(const Frame& frame) {
   switch (frame.type) {
     case 'Q':
       return run_simple_query(frame.body);
@@ -372,7 +372,7 @@ std::unexpected<Error> QueryHandler::make_changed_result_error(std::string_view 
   return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
 }
 
-Continuation QueryHandler::parse_statement(std::string_view body) {
+EagerTask QueryHandler::parse_statement(std::string_view body) {
   ASSIGN_OR_RETURN(const ParseMessage message, decode_parse(body));
   std::vector<DataType> types;
   for (const std::uint32_t oid : message.parameter_oids) {
@@ -408,7 +408,7 @@ Status QueryHandler::add_statement(std::string_view name,
   return {};
 }
 
-Continuation QueryHandler::bind_portal(std::string_view body) {
+EagerTask QueryHandler::bind_portal(std::string_view body) {
   ASSIGN_OR_RETURN(BindMessage message, decode_bind(body));
   ASSIGN_OR_RETURN(auto statement, session_.find_statement(message.statement_name));
   activity_.show_statement(statement->label);
@@ -496,7 +496,7 @@ Status QueryHandler::add_portal(const Binding& binding, const std::shared_ptr<Po
   return {};
 }
 
-Continuation QueryHandler::describe_target(std::string_view body) {
+EagerTask QueryHandler::describe_target(std::string_view body) {
   ASSIGN_OR_RETURN(const TargetMessage target, decode_target(body));
   if (target.is_portal) {
     ASSIGN_OR_RETURN(const auto portal, session_.find_portal(target.name));
@@ -520,7 +520,7 @@ Task<Status> QueryHandler::describe_statement(std::string_view name) {
   co_return Status();
 }
 
-Continuation QueryHandler::execute_portal(std::string_view body) {
+EagerTask QueryHandler::execute_portal(std::string_view body) {
   ASSIGN_OR_RETURN(const ExecuteMessage message, decode_execute(body));
   ASSIGN_OR_RETURN(auto portal, session_.find_portal(message.portal_name));
   activity_.show_statement(portal->label);

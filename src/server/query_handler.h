@@ -7,7 +7,7 @@
 #include <optional>
 #include <string_view>
 
-#include "common/continuation.h"
+#include "common/eager_task.h"
 #include "common/runtime.h"
 #include "pgwire/frontend_messages.h"
 #include "server/client_monitor.h"
@@ -49,26 +49,26 @@ class QueryHandler {
   /// Sets `frame_status_`. The frame is valid until the next call. Waiting past `deadline` ends the
   /// connection. Errors: kTimeout at `wake_time`, after which the call can be repeated.
   Task<Result<pgwire::Frame>> read_frame(Deadline deadline, Deadline wake_time);
-  Continuation handle_message(const pgwire::Frame& frame);
+  EagerTask handle_message(const pgwire::Frame& frame);
   Task<Status> run_simple_query(std::string_view body);
   /// `statements` are parts of `sql`.
   Task<Status> check_syntax(std::string_view sql, std::span<const std::string_view> statements);
   Task<Status> run_statements(std::string_view sql, std::span<const std::string_view> statements);
-  Continuation parse_statement(std::string_view body);
+  EagerTask parse_statement(std::string_view body);
   Task<Status> prepare_statement(std::string_view name, std::string_view sql,
                                  std::vector<DataType> types);
   Status add_statement(std::string_view name, std::shared_ptr<const PreparedStatement> statement);
-  Continuation bind_portal(std::string_view body);
+  EagerTask bind_portal(std::string_view body);
   /// The cases of `bind_portal` that wait, plan or fail.
   Task<Status> complete_binding(Binding binding);
   /// `current` is the statement of `binding`, or that with the current types.
   Result<std::vector<Value>> read_parameters(const Binding& binding,
                                              const PreparedStatement& current) const;
   Status add_portal(const Binding& binding, const std::shared_ptr<Portal>& portal);
-  Continuation describe_target(std::string_view body);
+  EagerTask describe_target(std::string_view body);
   Task<Status> describe_statement(std::string_view name);
-  Continuation finish_implicit_transaction();
-  Continuation execute_portal(std::string_view body);
+  EagerTask finish_implicit_transaction();
+  EagerTask execute_portal(std::string_view body);
   Status close_target(std::string_view body);
   std::unexpected<Error> make_changed_result_error(std::string_view statement_name,
                                                    std::string_view portal_name) const;

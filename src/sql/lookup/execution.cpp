@@ -91,7 +91,7 @@ Task<Status> Execution::process_in_slices(std::size_t first, std::size_t end,
   co_return usage.reserve_memory(0);
 }
 
-Continuation Execution::sort_rows(SortedRows& sorted) {
+EagerTask Execution::sort_rows(SortedRows& sorted) {
   sorted.values = allocate<Datum>(sorted.rows.size() * sorted.keys.size());
   sorted.order = allocate<std::uint32_t>(sorted.rows.size());
   const auto evaluate_keys = [this, &sorted](std::size_t index) {
@@ -105,7 +105,7 @@ Continuation Execution::sort_rows(SortedRows& sorted) {
         (index == 0 || std::is_gteq(sorted.compare_rows(index, index - 1, key_count)));
   };
   return process_all(sorted.rows.size(), evaluate_keys).continue_with([this, &sorted] {
-    return sorted.was_sorted ? Continuation() : sort_order(sorted);
+    return sorted.was_sorted ? EagerTask() : sort_order(sorted);
   });
 }
 
@@ -314,8 +314,8 @@ Task<Status> Execution::load_tables() {
   co_return Status();
 }
 
-Continuation Execution::bind_parameters(std::span<const Value> parameters,
-                                        std::span<const DataType> parameter_types) {
+EagerTask Execution::bind_parameters(std::span<const Value> parameters,
+                                     std::span<const DataType> parameter_types) {
   for (const TableDependency& table : plan_.tables) {
     ASSIGN_OR_RETURN(const TableEntry* entry, resolve_entry(table));
     auto version = find_loaded_version(context, *entry);
@@ -331,14 +331,14 @@ Continuation Execution::bind_parameters(std::span<const Value> parameters,
     constant[index] = plan_.constants[index].evaluate(nullptr, *this);
   };
   return process_all(plan_.constants.size(), evaluate_constant).continue_with([this] {
-    return tables_.size() < plan_.tables.size() ? load_tables() : Continuation();
+    return tables_.size() < plan_.tables.size() ? load_tables() : EagerTask();
   });
 }
 
-Continuation Execution::compute_result(std::span<const ResultColumn> columns) {
+EagerTask Execution::compute_result(std::span<const ResultColumn> columns) {
   if (rows_.empty()) return {};
   result = share_columns(plan_.root.outputs, columns, rows_);
-  return result ? Continuation() : evaluate_outputs(columns);
+  return result ? EagerTask() : evaluate_outputs(columns);
 }
 
 bool Execution::try_copy_stored(const Expression& output, const DataType& type,

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "common/continuation.h"
+#include "common/eager_task.h"
+#include "log/table_change.h"
 #include "sql/lookup/plan.h"
 
 namespace fenceline::lookup {
@@ -61,10 +62,10 @@ class Execution : public Evaluation {
       : Evaluation(statement), plan_(plan), cache_(cache, statement.interruption.get()) {}
 
   /// Complete these three in order. The last one sets `result`.
-  Continuation bind_parameters(std::span<const Value> parameters,
-                               std::span<const DataType> parameter_types);
+  EagerTask bind_parameters(std::span<const Value> parameters,
+                            std::span<const DataType> parameter_types);
   Task<Status> compute_rows() { return run_plan(plan_.root, {&kRootInput, 1}, rows_); }
-  Continuation compute_result(std::span<const ResultColumn> columns);
+  EagerTask compute_result(std::span<const ResultColumn> columns);
 
   /// Returns the lines of EXPLAIN, after `compute_result`.
   RowBatch explain_plan() const;
@@ -101,12 +102,15 @@ class Execution : public Evaluation {
   Task<Status> run_step(const Step& step, PlanRun& run);
 
   void build_constraints(const TableAccess& access, Scan& scan);
+  /// Sets `table`, which must outlive the read.
+  EagerTask start_scan(const TableAccess& access, std::size_t read_limit, Scan& scan,
+                       std::optional<TableScan>& table);
   Task<Status> read_scan(const TableAccess& access, std::size_t read_limit, bool may_yield,
                          Scan& scan);
   const Row* choose_row(const Subquery& step, const Row* row,
                         std::span<const Datum* const> results);
   /// The sort is stable.
-  Continuation sort_rows(SortedRows& sorted);
+  EagerTask sort_rows(SortedRows& sorted);
   Task<Status> sort_order(SortedRows& sorted);
   std::size_t evaluate_count(const std::optional<Expression>& count, std::size_t default_count);
   /// Counts rows that a step creates, and declines if they are too many.
@@ -117,7 +121,7 @@ class Execution : public Evaluation {
 
   /// Calls `process(index)` for each index below `count`, and reserves what that allocates.
   template <typename Function>
-  Continuation process_all(std::size_t count, Function process) {
+  EagerTask process_all(std::size_t count, Function process) {
     for (std::size_t index = 0; index < count; ++index) {
       process(index);
       if (++work_count >= kWorkPerClockRead) [[unlikely]]

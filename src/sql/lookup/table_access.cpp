@@ -69,6 +69,8 @@ struct Execution::Scan {
   absl::InlinedVector<Datum, 1> join_values;
   ScanConstraints constraints;
   LookupRows matches;
+  /// That of the batches of `matches`, without weights.
+  std::size_t column_count = 0;
   /// Whether `matches` are in the order of the join column.
   bool is_sorted = false;
 };
@@ -76,24 +78,26 @@ struct Execution::Scan {
 Task<Status> Execution::read_scan(const TableAccess& access, std::size_t read_limit, bool may_yield,
                                   Scan& scan) {
   if (may_yield && is_time_slice_over()) co_await yield_time_slice();
-  if (usage.exceeds_limits()) co_return Status();
-  TableScan table(cache_, tables_[access.table_index], plan_.scan_columns[access.source],
-                  std::move(scan.constraints));
+  std::optional<TableScan> table;
+  CO_COMPLETE(start_scan(access, read_limit, scan, table));
+  co_return Status();
+}
+
+EagerTask Execution::start_scan(const TableAccess& access, std::size_t read_limit, Scan& scan,
+                                std::optional<TableScan>& table) {
+  if (usage.exceeds_limits()) return {};
+  table.emplace(cache_, tables_[access.table_index], plan_.scan_columns[access.source],
+                std::move(scan.constraints));
   const MatchLimit limit{access.is_limited ? read_limit : MatchLimit::kUnlimited,
                          access.is_backward};
   if (std::vector<TotalRole> roles = access.total_roles; !roles.empty()) {
     // In a zone that has skipped a day, the midnight of a date can lie in the next month.
     if (context.settings->format_options.time_zone != absl::UTCTimeZone())
       std::ranges::replace(roles, TotalRole::kMonth, TotalRole::kKey);
-    table.apply_totals(std::move(roles));
+    table->apply_totals(std::move(roles));
   }
-  CO_RETURN_IF_ERROR(co_await read_lookup_rows(table, limit, access.order, usage, scan.matches));
-  if (access.total_roles.empty()) co_return Status();
-  for (RowBatch& batch : scan.matches.batches) {
-    batch.columns.resize(table.get_columns().size() + 1);
-    std::swap(batch.columns[access.total_roles.size()], batch.columns.back());
-  }
-  co_return Status();
+  scan.column_count = table->get_columns().size();
+  return read_lookup_rows(*table, limit, access.order, usage, scan.matches);
 }
 
 Task<Status> Execution::run_step(const TableAccess& step, PlanRun& run) {
@@ -122,12 +126,22 @@ Task<Status> Execution::run_step(const TableAccess& step, PlanRun& run) {
 
   AccessStatistics& counts = statistics_[step.table_index];
   const AccessStatistics before{usage.partition_count, usage.row_group_count};
-  const auto read = [&](std::size_t index) {
-    return read_scan(step, run.read_limit, index % kScansPerClockRead == kScansPerClockRead - 1,
-                     scans[index]);
-  };
-  CO_RETURN_IF_ERROR(co_await (
-      scans.size() == 1 ? read(0) : run_concurrently(scans.size(), kMaxConcurrentScans, read)));
+  if (scans.size() == 1) {
+    std::optional<TableScan> table;
+    CO_COMPLETE(start_scan(step, run.read_limit, scans.front(), table));
+  } else {
+    const auto read = [&](std::size_t index) {
+      return read_scan(step, run.read_limit, index % kScansPerClockRead == kScansPerClockRead - 1,
+                       scans[index]);
+    };
+    CO_RETURN_IF_ERROR(co_await run_concurrently(scans.size(), kMaxConcurrentScans, read));
+  }
+  for (Scan& scan : std::span(scans).first(step.total_roles.empty() ? 0 : scans.size())) {
+    for (RowBatch& batch : scan.matches.batches) {
+      batch.columns.resize(scan.column_count + 1);
+      std::swap(batch.columns[step.total_roles.size()], batch.columns.back());
+    }
+  }
   counts.partition_count += usage.partition_count - before.partition_count;
   counts.row_group_count += usage.row_group_count - before.row_group_count;
   count_rows(0);

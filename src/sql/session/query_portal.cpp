@@ -75,7 +75,7 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
       auto stream = co_await plan_->start(context_, parameters_);
       status = std::move(stream).transform([&](auto rows) { stream_ = std::move(rows); });
     }
-    if (Continuation fetch = status ? fetch_first_rows() : Continuation(); fetch.is_pending())
+    if (EagerTask fetch = status ? fetch_first_rows() : EagerTask(); fetch.is_pending())
       status = co_await std::move(fetch).take_task();
     if (!status) status = co_await restart_after_refusal(std::move(status), nullptr);
     context_.transaction = nullptr;
@@ -278,14 +278,13 @@ Task<Status> QueryPortal::fetch_pending_rows() {
   co_return Status();
 }
 
-Continuation QueryPortal::fetch_first_rows() {
-  Continuation fetch =
-      stream_->try_fetch_batch(pending_rows_) ? Continuation() : fetch_pending_rows();
-  return std::move(fetch).continue_with([this]() -> Continuation {
+EagerTask QueryPortal::fetch_first_rows() {
+  EagerTask fetch = stream_->try_fetch_batch(pending_rows_) ? EagerTask() : fetch_pending_rows();
+  return std::move(fetch).continue_with([this]() -> EagerTask {
     if (!pending_rows_) return {};
     RETURN_IF_ERROR(reserve_long_rows(*pending_rows_));
     RETURN_IF_ERROR(pending_memory_.resize(get_retained_size()));
-    return row_limit_ == 0 ? fill_buffer() : Continuation();
+    return row_limit_ == 0 ? fill_buffer() : EagerTask();
   });
 }
 

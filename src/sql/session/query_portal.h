@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "common/continuation.h"
+#include "common/eager_task.h"
 #include "common/statement_memory.h"
 #include "sql/session/planned_query.h"
 #include "sql/session/session_portal.h"
@@ -50,7 +50,7 @@ class QueryPortal final : public SessionPortal {
   Task<Status> start_plan();
   /// Starts the plan unless it is running, and fetches its first rows.
   Task<Status> run_attempt();
-  Continuation fetch_first_rows();
+  EagerTask fetch_first_rows();
   Task<Status> fetch_pending_rows();
   /// Appends to `buffered_batches_`, and resets `stream_` at its end.
   Task<Status> fill_buffer();

@@ -87,7 +87,8 @@ class FragmentTest : public testing::Test {
   /// Returns the rows that match `constraints`, or nothing if the lookup is declined.
   std::optional<std::vector<Row>> read_rows(const ScanConstraints& constraints) {
     const TableScan scan(client_, table_, kColumns, constraints);
-    const auto slices = run_task(scan.read_slices(scan.get_partitions()));
+    std::optional<OwnerRows> slices;
+    run_task(scan.read_slices(scan.get_partitions(), {}, slices).take_task());
     if (!slices) return std::nullopt;
     std::vector<Row> rows;
     for (const RowBatch& batch : slices->batches) {
@@ -107,7 +108,7 @@ class FragmentTest : public testing::Test {
     TableScan scan(cache, table_, kColumns, constraints);
     LookupUsage usage;
     LookupRows result;
-    run_task(read_lookup_rows(scan, limit, order, usage, result));
+    run_task(read_lookup_rows(scan, limit, order, usage, result).take_task());
     std::vector<Row> keys;
     for (const auto [batch_index, index] : result.rows) {
       const auto& columns = result.batches[batch_index].columns;
