@@ -1,31 +1,49 @@
 #!/usr/bin/env python3
-"""Measures a server's CPU time for each way in which a client can send a cached lookup."""
+"""Measures a server's CPU time for each way of sending a cached lookup, beside PostgreSQL.
+
+The engines run alternately, and must return the same rows.
+"""
 
 import argparse
-import json
-import re
-import subprocess
+import contextlib
+import random
+import sys
 import tempfile
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from typing import Any
 
+import psycopg
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+
+from benchmark_peers import measure_alternately, print_row
 from benchmark_pool_cpu import get_cpu_seconds
+from support.certificates import create_certificate
+from support.cluster import Cluster
+from support.postgres import Postgres
 
+ACCOUNT_COUNT = 20_000
+CONNECTION_COUNT = 8
+ROUND_COUNT = 500
 SETUP = (
     "CREATE TABLE lines (account integer, line integer, day date, quantity integer,"
     " price numeric(12, 4), note text, PRIMARY KEY (account, line));"
     "INSERT INTO lines SELECT a, l, date '2024-01-01' + l, l % 7, a * l / 77.0, md5(l::text)"
-    " FROM generate_series(1, 20000) a, generate_series(1, 20) l"
+    f" FROM generate_series(1, {ACCOUNT_COUNT}) a, generate_series(1, 20) l ORDER BY a, l"
 )
-SOURCE = "FROM lines WHERE account = :id ORDER BY line;"
+SOURCE = "FROM lines WHERE account = $1 ORDER BY line"
 LOOKUP = f"SELECT * {SOURCE}"
-#: The protocol of pgbench, and its script.
+#: The protocol, and the statements.
 FORMS = {
     "prepared": ("prepared", LOOKUP),
-    "unnamed": ("extended", LOOKUP),
+    "binary": ("binary", LOOKUP),
+    "unnamed": ("unnamed", LOOKUP),
     "literals": ("simple", LOOKUP),
-    "transaction": ("prepared", f"BEGIN;\n{LOOKUP}\nCOMMIT;"),
-    "unnamed-transaction": ("extended", f"BEGIN;\n{LOOKUP}\nCOMMIT;"),
-    "min-lsn": ("extended", f"SET fenceline.min_lsn = 1;\n{LOOKUP}"),
+    "transaction": ("prepared", f"BEGIN;{LOOKUP};COMMIT"),
+    "unnamed-transaction": ("unnamed", f"BEGIN;{LOOKUP};COMMIT"),
+    "min-lsn": ("unnamed", f"SET fenceline.min_lsn = 1;{LOOKUP}"),
     "case": ("prepared", f"SELECT *, CASE WHEN quantity > 3 THEN 'bulk' ELSE 'unit' END {SOURCE}"),
     "round": ("prepared", f"SELECT *, round(quantity * price, 2) {SOURCE}"),
     "division": ("prepared", f"SELECT *, price / line {SOURCE}"),
@@ -34,45 +52,105 @@ FORMS = {
     "lateral": (
         "prepared",
         "SELECT n.* FROM lines a, LATERAL (SELECT * FROM lines WHERE account = a.account"
-        " ORDER BY line DESC LIMIT 3) n WHERE a.account = :id AND a.line = 1;",
+        " ORDER BY line DESC LIMIT 3) n WHERE a.account = $1 AND a.line = 1",
     ),
 }
 
 
-def measure_form(name: str, dsn: str, pid: int) -> float:
-    protocol, script = FORMS[name]
-    command = ["pgbench", "-n", "-c8", "-T1", "-f-", f"--protocol={protocol}", dsn]
-    start = get_cpu_seconds([pid])
-    report = subprocess.check_output(
-        command, input=f"\\set id random(1, 20000)\n{script}", text=True
+@dataclass
+class Engine:
+    connections: list[Any]
+    pids: list[int]
+
+
+def send_statement(connection: Any, protocol: str, name: bytes, sql: bytes, account: int) -> None:
+    parameters = [b"%d" % account] if b"$1" in sql else []
+    if protocol == "simple":
+        connection.send_query(sql.replace(b"$1", b"%d" % account))
+    elif protocol == "unnamed":
+        connection.send_query_params(sql, parameters)
+    else:
+        connection.send_query_prepared(name, parameters, result_format=int(protocol == "binary"))
+
+
+def receive_last_row(connection: Any) -> list[bytes]:
+    (result,) = iter(connection.get_result, None)
+    if result.error_message:
+        raise RuntimeError(result.error_message.decode())
+    return [result.get_value(result.ntuples - 1, column) for column in range(result.nfields)]
+
+
+def measure_form(engine: Engine, form: str, expected_rows: list[list[bytes]]) -> float:
+    """Returns microseconds for each lookup. The first call fills `expected_rows`."""
+    protocol, script = FORMS[form]
+    statements = {b"s%d" % index: sql for index, sql in enumerate(script.encode().split(b";"))}
+    connections = [connection.pgconn for connection in engine.connections]
+    for connection in connections:
+        connection.exec_(b"DEALLOCATE ALL; RESET ALL")
+        for name, sql in statements.items():
+            connection.prepare(name, sql)
+    generator = random.Random(1)
+    rows = []
+    start = get_cpu_seconds(engine.pids)
+    for _ in range(ROUND_COUNT):
+        for name, sql in statements.items():
+            for connection in connections:
+                send_statement(connection, protocol, name, sql, generator.randint(1, ACCOUNT_COUNT))
+            rows += [receive_last_row(connection) for connection in connections]
+    seconds = get_cpu_seconds(engine.pids) - start
+    # Otherwise a session would receive the same literals again, and find them in its cache.
+    engine.connections.append(engine.connections.pop(0))
+    if expected_rows and rows != expected_rows:
+        raise RuntimeError(f"the engines return different rows for form={form}")
+    expected_rows[:] = rows
+    return seconds / (ROUND_COUNT * CONNECTION_COUNT) * 1e6
+
+
+def start_engines(stack: contextlib.ExitStack, uses_tls: bool) -> list[Engine]:
+    directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    options, settings = ["--memory-cache=1GiB"], ["shared_buffers=256MB", "autovacuum=off"]
+    if uses_tls:
+        certificate, key = directory / "certificate.pem", directory / "key.pem"
+        create_certificate("127.0.0.1", certificate, key)
+        options += [f"--tls-certificate={certificate}", f"--tls-key={key}"]
+        settings += ["ssl=on", f"ssl_cert_file={certificate}", f"ssl_key_file={key}"]
+    cluster = stack.enter_context(
+        Cluster(directory / "cluster", *options, replicas=0, io_thread_count=1)
     )
-    count = int(re.findall(r"actually processed: (\d+)", report)[0])
-    return (get_cpu_seconds([pid]) - start) / count * 1e6
+    postgres = stack.enter_context(Postgres(*settings))
+    own, reference = (
+        [
+            stack.enter_context(psycopg.connect(dsn, autocommit=True))
+            for _ in range(CONNECTION_COUNT)
+        ]
+        for dsn in (cluster.primary_dsn, postgres.dsn)
+    )
+    own[0].execute(SETUP)
+    reference[0].execute(SETUP)
+    reference[0].execute("VACUUM ANALYZE")
+    return [
+        Engine(own, [cluster.get_process_id("candidate-1")]),
+        Engine(reference, [connection.info.backend_pid for connection in reference]),
+    ]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--bin", type=Path, default=Path(__file__).parents[1] / "build/bin")
-    parser.add_argument("--base-port", default="5433")
     parser.add_argument("--forms", nargs="+", choices=FORMS, default=list(FORMS))
+    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-
-        def run_command(*arguments: str) -> bytes:
-            program = options.bin / "fenceline"
-            return subprocess.check_output([program, "cluster", *arguments, f"--dir={directory}"])
-
-        servers = ("--replicas=0", "--standbys=0", "--store-profile=fast")
-        run_command("up", "--detach", f"--base-port={options.base_port}", *servers)
-        try:
-            nodes = json.loads(run_command("status", "--json"))["nodes"]
-            server = next(node for node in nodes if node["role"] == "primary")
-            subprocess.check_output(["psql", "-X", "-c", SETUP, server["dsn"]])
-            measure_form("prepared", server["dsn"], server["pid"])
-            for name in options.forms:
-                print(f"form={name} cpu_us={measure_form(name, server['dsn'], server['pid']):.1f}")
-        finally:
-            run_command("down")
+    with contextlib.ExitStack() as stack:
+        engines = start_engines(stack, options.tls)
+        for engine in engines:
+            measure_form(engine, "prepared", [])
+        print("| Form, in µs | Fenceline | PostgreSQL | × PostgreSQL |\n|---|---|---|---|")
+        for form in options.forms:
+            expected_rows: list[list[bytes]] = []
+            measurements = [
+                partial(measure_form, engine, form, expected_rows) for engine in engines
+            ]
+            print_row(form, measure_alternately(list(measurements), options.repeats), float)
 
 
 if __name__ == "__main__":

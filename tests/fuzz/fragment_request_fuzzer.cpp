@@ -1,7 +1,8 @@
-// Input: a fragment request, a fragment, or the weights of a slice.
+// Input: a fragment request, a fragment, the weights of a slice, or a result with totals.
 
 #include "catalog/fragment_request.h"
 #include "catalog/slice_totals.h"
+#include "common/record_codec.h"
 #include "fuzzer.h"
 
 namespace fenceline {
@@ -13,6 +14,18 @@ void check_input(std::string_view input) {
   }
   if (RowBatch batch{.row_count = 3}; append_weights(input, batch) && !input.empty())
     FENCELINE_ASSERT(batch.columns.at(0)->size() == batch.row_count);
+  TotalsCollector totals(std::array{ChunkType::kBoolean, ChunkType::kWideDecimal});
+  Status status;
+  for (RecordReader result(input); status && !result.is_at_end();) {
+    const std::string_view slice = result.read_sized_bytes();
+    status = totals.append_rows(slice, result.read_sized_bytes());
+  }
+  if (status) {
+    const RowBatch batch = totals.take_batch();
+    for (const auto& column : batch.columns)
+      FENCELINE_ASSERT(column->size() == batch.row_count &&
+                       column->null_flags.size() <= batch.row_count);
+  }
   const auto encode_rows = [](const RowRequest& rows) {
     return encode_fragment(rows.query, rows.types, rows.search_ranges, rows.bounds);
   };

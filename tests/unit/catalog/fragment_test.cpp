@@ -200,6 +200,15 @@ TEST_F(FragmentTest, reads_adjacent_row_groups_with_one_request) {
   EXPECT_EQ(count_requests(100, 300), count_requests(100, 101));
 }
 
+TEST_F(FragmentTest, does_not_reuse_a_reply_after_a_change_of_its_last_partition) {
+  ScanConstraints constraints;
+  // Only the last partition lacks account 1.
+  constraints.add_value_list(kAccount, std::array<Value, 2>{std::int64_t{1}, std::int64_t{300}});
+  EXPECT_EQ(read_rows(constraints)->size(), 5 * kLinesPerAccount);
+  table_->partitions.set_content(2, table_->partitions[0].content);
+  EXPECT_EQ(read_rows(constraints)->size(), 6 * kLinesPerAccount);
+}
+
 TEST_F(FragmentTest, declines_a_lookup_of_too_many_row_groups) {
   ScanConstraints constraints;
   constraints.add_comparison(kAccount, Comparison::kGreater, std::int64_t{0});
