@@ -37,6 +37,7 @@ void MemoryCache::insert(const CacheKey& key, std::shared_ptr<const void> value,
     while (shard.size > shard_capacity_) shard.evict_entry(shard_capacity_);
     return shard.check_accounting(shard_capacity_);
   }
+  if (shard.size + size > shard_capacity_ && !has_evicted()) has_evicted_ = true;
   while (shard.size + size > shard_capacity_) shard.evict_entry(shard_capacity_);
   const bool is_on_probation = !skips_probation && !shard.ghosts.contains(absl::HashOf(key));
   shard.entries.emplace(key, Entry{std::move(value), size, 0, is_on_probation});

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -42,6 +43,8 @@ class MemoryCache {
   void erase(const CacheKey& key);
 
   std::size_t get_size() const;
+  /// Whether a new entry has ever displaced another.
+  bool has_evicted() const { return has_evicted_.load(std::memory_order_relaxed); }
   std::size_t get_capacity() const { return shard_capacity_ * kShardCount; }
 
  private:
@@ -77,6 +80,7 @@ class MemoryCache {
   }
 
   std::size_t shard_capacity_;
+  std::atomic<bool> has_evicted_ = false;
   std::array<Shard, kShardCount> shards_;
 };
 

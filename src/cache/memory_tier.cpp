@@ -8,6 +8,9 @@ namespace {
 /// With less free memory than this, whole row groups would soon displace each other.
 constexpr std::size_t kMinSpareSize = 32 << 20;
 constexpr std::size_t kMaxSmallSize = 256 << 20;
+/// `admit_result` remembers about as many results as the cache could hold.
+constexpr std::size_t kUsualResultSize = 1024;
+constexpr std::size_t kMaxOfferedResultCount = 1 << 20;
 
 }  // namespace
 
@@ -18,7 +21,9 @@ MemoryTier::MemoryTier(const CacheOptions& options)
                           ? options.memory_size
                           : std::numeric_limits<std::uint64_t>::max()),
       is_nearly_full_(options.slice_reads == SliceReads::kAlways),
-      is_small_(options.memory_size <= kMaxSmallSize) {
+      is_small_(options.memory_size <= kMaxSmallSize),
+      offered_results_(std::clamp<std::size_t>(options.memory_size / kUsualResultSize, 1,
+                                               kMaxOfferedResultCount)) {
   if (options.slice_reads != SliceReads::kAuto) return;
   const std::size_t spare_size = std::max(options.memory_size / 8, kMinSpareSize);
   full_size_ = options.memory_size - std::min(spare_size, options.memory_size);
@@ -39,6 +44,14 @@ void MemoryTier::insert_bytes(const Extent& extent, const SharedBytes& bytes,
 void MemoryTier::insert_object(const StoredObject& object) {
   const Extent extent = object.reference.get_extent();
   if (verify_extent(extent, object.bytes.get_view())) insert_bytes(extent, object.bytes, true);
+}
+
+bool MemoryTier::admit_result(const Extent& extent, std::string_view parameter) {
+  if (!get_cache(extent).has_evicted()) return true;
+  const std::size_t hash = absl::HashOf(extent, parameter);
+  const auto tag = static_cast<std::uint16_t>(hash >> 48);
+  return offered_results_[hash % offered_results_.size()].exchange(
+             tag, std::memory_order_relaxed) == tag;
 }
 
 void MemoryTier::erase_extent(const Extent& extent) {

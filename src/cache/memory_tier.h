@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cache/cache_options.h"
 #include "cache/cache_policy.h"
@@ -54,6 +55,10 @@ class MemoryTier {
                  std::static_pointer_cast<const DerivedEntry>(entry), size, false);
     return {entry, &entry->value};
   }
+
+  /// Whether to call `insert_derived` for the result of a lookup. A full cache admits only one that
+  /// was offered recently too, because most never recur. See journal/result-admission.md.
+  bool admit_result(const Extent& extent, std::string_view parameter);
 
   void erase_bytes(const Extent& extent) { get_cache(extent).erase({extent}); }
   /// Erases the bytes and the decoded form.
@@ -107,6 +112,8 @@ class MemoryTier {
   std::uint64_t max_table_size_;
   std::atomic<bool> is_nearly_full_;
   bool is_small_;
+  /// Hashes of the results that were offered last, direct-mapped.
+  std::vector<std::atomic<std::uint16_t>> offered_results_;
 };
 
 }  // namespace fenceline

@@ -66,8 +66,10 @@ class FragmentEvaluator {
     std::string size;
     append_varint(size, result.size());
     results_[index] = SharedBytes(absl::StrCat(size, result));
-    cache_.get_memory().insert_derived(entry.object.get_extent(), request_.fragment,
-                                       FragmentReply{results_[index]});
+    MemoryTier& memory = cache_.get_memory();
+    if (memory.admit_result(entry.object.get_extent(), request_.fragment))
+      memory.insert_derived(entry.object.get_extent(), request_.fragment,
+                            FragmentReply{results_[index]});
     co_return Status();
   }
 

@@ -264,10 +264,11 @@ class FragmentDispatcher {
     (answer.is_local ? local_count : peer_count)
         .Increment(static_cast<double>(request.inputs.size()));
     decode_reply(request, answer.bytes);
-    // An evaluation has cached the result of each input.
+    // An evaluation has offered the result of each input to the cache.
     if (is_declined_ || (answer.is_local && request.inputs.size() == 1)) return;
-    cache_->get_memory().insert_derived(get_key_extent(request), request.key,
-                                        FragmentReply{answer.bytes});
+    MemoryTier& memory = cache_->get_memory();
+    if (const Extent extent = get_key_extent(request); memory.admit_result(extent, request.key))
+      memory.insert_derived(extent, request.key, FragmentReply{answer.bytes});
   }
 
   /// Returns the number of the inputs that `bytes` have a result for.
