@@ -252,10 +252,11 @@ char* write_decimal_text(char* target, Int128 unscaled, int scale) {
   const auto unit = static_cast<std::int64_t>(get_power_of_ten(scale));
   char* const point = write_integer_text(target, value / unit);
   if (scale == 0) return point;
-  // Adding `unit` pads the fraction with zeros. The point replaces the leading 1.
-  char* const end = write_integer_text(point, unit + value % unit);
   *point = '.';
-  return end;
+  auto fraction = static_cast<std::uint64_t>(value % unit);
+  for (char* digit = point + scale; digit != point; --digit, fraction /= 10)
+    *digit = static_cast<char>('0' + fraction % 10);
+  return point + scale + 1;
 }
 
 void append_decimal_text(std::string& output, Int128 unscaled, int scale) {

@@ -136,8 +136,10 @@ std::string lay_out_digits(std::string_view text, const NumberPattern& pattern) 
   if (pattern.first_zero < width - integer.size()) {
     integer.insert(0, width - integer.size() - pattern.first_zero, '0');
   }
-  return fmt::format("{:>{}}{}{:<{}}", integer, width, pattern.has_point ? "." : "", fraction,
-                     pattern.fraction_digit_count);
+  integer.insert(0, width - integer.size(), ' ');
+  if (pattern.has_point) integer += '.';
+  fraction.resize(std::max(fraction.size(), pattern.fraction_digit_count), ' ');
+  return std::move(integer) + fraction;
 }
 
 /// Returns the text before the first digit and after the last.
