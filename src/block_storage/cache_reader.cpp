@@ -49,7 +49,8 @@ Task<Result<OwnerAnswer>> CacheReader::await_owner(CacheReader reader, OwnerRequ
   const Interruption& interruption = reader.interruption_ ? *reader.interruption_ : kNoInterruption;
   CO_RETURN_IF_ERROR(interruption.check());
   const CachePool& pool = reader->get_pool();
-  auto call = pool.start_call(request.placement, request.message);
+  auto call =
+      request.may_ask_peer ? pool.start_call(request.placement, request.message) : std::nullopt;
   if (call) {
     // Nearly all requests end within this wait, without a task of their own.
     const std::optional<SharedBytes> reply = co_await call->pending.reply.wait_until(

@@ -17,6 +17,8 @@ struct OwnerRequest {
   PeerRequest message;
   /// The handler of `message` on this server.
   Task<Result<SharedBytes>> (*evaluate)(ObjectCache&, std::string, RequestOptions) = nullptr;
+  /// If false, this server evaluates it in any case.
+  bool may_ask_peer = true;
 };
 
 struct OwnerAnswer {

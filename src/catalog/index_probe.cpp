@@ -61,7 +61,8 @@ class ProbeEvaluator {
     const auto search = [this](std::size_t ordinal) { return search_shard(ordinal); };
     CO_RETURN_IF_ERROR(co_await run_concurrently(directories_.size(), kMaxConcurrentReads, search));
     const SharedBytes bytes(reply_.SerializeAsString());
-    memory.insert_derived(directories_[0], request_.probe(), ProbeResult{bytes});
+    if (memory.admit_result(directories_[0], request_.probe()))
+      memory.insert_derived(directories_[0], request_.probe(), ProbeResult{bytes});
     co_return bytes;
   }
 
@@ -108,18 +109,6 @@ class ProbeEvaluator {
   proto::IndexProbeReply reply_;
   std::size_t locators_size_ = 0;
 };
-
-/// Evaluates the request here unless `asks_owner`, and if the owner gives no usable answer.
-Task<Result<SharedBytes>> send_probe(ObjectCache& cache, Placement placement, std::string body,
-                                     bool asks_owner) {
-  if (asks_owner) {
-    PeerRequest request{PeerRequestKind::kIndexProbe, RequestClass::kLookup, body};
-    PeerReply reply = co_await cache.get_pool().ask_owner(placement, std::move(request));
-    if (reply) co_return *std::move(reply);
-  }
-  const RequestOptions options{RequestClass::kLookup};
-  co_return co_await answer_index_probe(cache, std::move(body), options);
-}
 
 /// Sorts `ranges`, and joins those that overlap.
 std::vector<KeyRange> unite_ranges(std::vector<KeyRange> ranges) {
@@ -207,15 +196,14 @@ class ProbeDispatcher {
     MemoryTier& memory = cache_->get_memory();
     if (const auto cached = memory.find_derived<ProbeResult>(directories[0], probe))
       co_return add_locators(cached->bytes, segments);
-    CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
-                        co_await cache_.await_read(start_probe(hash, probe, segments)));
-    CO_ASSIGN_OR_RETURN(ProbedSegments sources, add_locators(bytes, segments));
-    memory.insert_derived(directories[0], probe,
-                          ProbeResult{SharedBytes(std::string(bytes.get_view()))});
+    CO_ASSIGN_OR_RETURN(const OwnerAnswer answer, co_await start_probe(hash, probe, segments));
+    CO_ASSIGN_OR_RETURN(ProbedSegments sources, add_locators(answer.bytes, segments));
+    if (!answer.is_local && memory.admit_result(directories[0], probe))
+      memory.insert_derived(directories[0], probe, ProbeResult{answer.bytes});
     co_return sources;
   }
 
-  Task<Result<SharedBytes>> start_probe(std::uint64_t hash, const std::string& probe,
+  Task<Result<OwnerAnswer>> start_probe(std::uint64_t hash, const std::string& probe,
                                         const ProbedSegments& segments) const {
     std::size_t copy_count = std::numeric_limits<std::size_t>::max();
     std::uint64_t partition_size = 0;
@@ -239,9 +227,11 @@ class ProbeDispatcher {
     request.set_reads_filters(filtered_count + segments.merged.size() > kMaxUnfilteredSegmentCount);
     request.set_placement_hash(placement.hash);
     for (const MemberId owner : placement.owners) request.add_owners(owner.value);
-    return send_probe(
-        *cache_, std::move(placement), request.SerializeAsString(),
-        cache_->get_memory().prefers_slices(partition_size * table_.partitions.size()));
+    return cache_.ask_owner(
+        {std::move(placement),
+         {PeerRequestKind::kIndexProbe, RequestClass::kLookup, request.SerializeAsString()},
+         answer_index_probe,
+         cache_->get_memory().prefers_slices(partition_size * table_.partitions.size())});
   }
 
   void add_locator(std::size_t partition_index, std::string_view first, std::string_view last) {
