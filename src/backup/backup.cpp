@@ -31,24 +31,21 @@ Task<Result<proto::Lease>> Backup::read_source_lease() const {
   if (content.entity_tag.empty())
     co_return make_error(ErrorCode::kNotFound, "--store holds no database: it lacks `lease`");
   CO_ASSIGN_OR_RETURN(const auto lease, decode_log_object<proto::Lease>(content.bytes));
-  if (lease.format_version() > kFormatVersion) {
-    co_return make_error(ErrorCode::kUnsupportedFormatVersion,
-                         "--store has format_version={}, but this release reads format_version={}",
-                         lease.format_version(), kFormatVersion);
-  }
-  if (lease.incarnation() != 0) co_return lease;
+  if (lease.format_version() == kFormatVersion) co_return lease;
   co_return make_error(ErrorCode::kUnsupportedFormatVersion,
-                       "release 1 did not record the end of this log; upgrade the database first");
+                       "--store does not have format_version={}; upgrade {} first", kFormatVersion,
+                       lease.format_version() < kFormatVersion ? "the database" : "this program");
 }
 
 Task<Status> Backup::copy_present_position() {
   CO_ASSIGN_OR_RETURN(const proto::Lease lease, co_await read_source_lease());
-  if (!log_ || log_->get_incarnation().value != lease.incarnation()) {
+  const bool is_opening = !log_ || log_->get_incarnation().value != lease.incarnation();
+  if (is_opening) {
     CO_ASSIGN_OR_RETURN(log_, co_await BackupLog::open_log(target_, lease));
     complete_listing_time_ = make_deadline(options_.listing_delay);
   }
   const LogState* base = log_->get_state();
-  if (base == nullptr || base->next_slot != lease.next_slot() || lease.is_backup()) {
+  if (is_opening || base->next_slot != lease.next_slot() || lease.is_backup()) {
     const SlotIndex slot_limit = log_->get_pointer().next_slot() + options_.checkpoint_interval;
     CO_ASSIGN_OR_RETURN(FetchedLog source_log,
                         co_await fetch_log(source_, lease, base, slot_limit));

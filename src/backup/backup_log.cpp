@@ -38,7 +38,9 @@ Task<Status> copy_fence(ObjectReader& source, ObjectStore& target, std::string k
   CO_ASSIGN_OR_RETURN(const ObjectContent fence, co_await read_if_present(source, key));
   // No table needs it, and `verify` reports it for both.
   if (fence.entity_tag.empty()) co_return Status();
-  CO_RETURN_IF_ERROR(decode_log_object<proto::LogSlot>(fence.bytes));
+  CO_ASSIGN_OR_RETURN(const auto slot, decode_log_object<proto::LogSlot>(fence.bytes));
+  // A late write has replaced it. As the backup's next slot, that discarded commit would appear.
+  if (!is_takeover(slot)) co_return Status();
   co_return co_await create_object(target, key, fence.bytes);
 }
 
@@ -99,7 +101,8 @@ Task<Status> BackupLog::check_continuation(ObjectReader& source, const LogState&
       state.find_epoch_before(state_.next_slot) == state_.get_epoch()) {
     CO_ASSIGN_OR_RETURN(const ObjectContent original, co_await read_if_present(source, key));
     CO_ASSIGN_OR_RETURN(const ObjectContent copy, co_await read_if_present(*target_, key));
-    if (original.bytes == copy.bytes || original.entity_tag.empty()) co_return Status();
+    if (original.bytes == copy.bytes || original.entity_tag.empty() || copy.entity_tag.empty())
+      co_return Status();
     // Bytes that were damaged in transit are not evidence of another history.
     CO_RETURN_IF_ERROR(decode_log_object<proto::LogSlot>(original.bytes));
     CO_RETURN_IF_ERROR(decode_log_object<proto::LogSlot>(copy.bytes));

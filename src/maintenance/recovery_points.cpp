@@ -205,8 +205,7 @@ class RecoverySearch {
                         co_await confirm_log_end(reader_, lister_, log, options_.listing_delay));
     has_running_primary_ = log.has_running_primary;
     // The unpublished slots of a backup can follow the fence of an interrupted promotion.
-    const bool is_backup = objects_.lease.message && objects_.lease.message->is_backup();
-    if (!log.problem || (is_backup && objects_.pointer.message && ends_with_fence(log.state)))
+    if (!log.problem || (is_backup(log) && objects_.pointer.message && ends_with_fence(log.state)))
       co_return log;
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}{}",
                          objects_.pointer.message ? "" : "`checkpoint` is missing, and ",

@@ -62,6 +62,8 @@ class Reincarnation {
       spdlog::warn("dropping table {}", format_table_name(point.state, table));
       point.state.tables.erase(table);
     }
+    if (pointer.message && pointer.message->needs_sweep())
+      spdlog::warn("the backup may keep purged objects; delete the orphans that `verify` lists");
     if (losses.intact_history_lsn) {
       // A restore would not notice a missing block. No time is known at which that commit was last.
       point.state.history.horizon_lsn = *losses.intact_history_lsn;

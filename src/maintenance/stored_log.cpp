@@ -115,6 +115,7 @@ Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lis
     if (log.has_running_primary) co_return log;
     co_await sleep_for(kLeasePollInterval);
   } while (Clock::now() < deadline);
+  if (is_backup(log)) co_return log;
   co_return co_await audit_stored_log(reader, &lister, log.state.incarnation);
 }
 
@@ -124,6 +125,11 @@ std::optional<std::string> describe_unrecorded_end(const AuditedLog& log) {
   return fmt::format(
       "release 1 did not record the end of this log, so a copy can lack commits after lsn={}",
       log.state.lsn);
+}
+
+bool is_backup(const AuditedLog& log) {
+  const auto lease = decode_log_object<proto::Lease>(log.lease.bytes);
+  return lease && lease->is_backup();
 }
 
 bool has_crashed_primary(const AuditedLog& log) {

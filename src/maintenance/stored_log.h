@@ -65,6 +65,8 @@ Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lis
 /// no slot, so a copy without its last commits equals a complete database that never had them.
 std::optional<std::string> describe_unrecorded_end(const AuditedLog& log);
 
+bool is_backup(const AuditedLog& log);
+
 /// `log` is a result of `confirm_log_end`.
 bool has_crashed_primary(const AuditedLog& log);
 

@@ -30,7 +30,8 @@ class Verifier {
         reader_(reader),
         objects_(objects),
         walk_(walk),
-        state_(log.state) {
+        state_(log.state),
+        is_backup_(is_backup(log)) {
     if (log.problem) report.problems.push_back(*log.problem);
   }
 
@@ -126,7 +127,8 @@ class Verifier {
       if (!entry.is_listed || entry.is_referenced) return;
       if (entry.is_garbage || abandoned_.contains(id.transaction)) {
         ++report.garbage_count;
-      } else if (has_running_primary && may_be_open(state_, id.transaction)) {
+      } else if (is_backup_ ? !is_decided(state_, id)
+                            : has_running_primary && may_be_open(state_, id.transaction)) {
         ++report.uncommitted_count;
       } else {
         unknown_keys.push_back(format_object_key(id));
@@ -192,6 +194,7 @@ class Verifier {
   ObjectTable& objects_;
   ObjectWalk& walk_;
   const LogState& state_;
+  const bool is_backup_;
   bool has_unknown_references_ = false;
   std::set<ObjectId> reported_objects_;
   std::vector<Garbage> unlinked_objects_;

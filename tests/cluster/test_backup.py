@@ -3,6 +3,7 @@
 import signal
 
 from support.backup import Backup, parse_report
+from support.minio import run_minio
 from support.runbooks import read_blocks, run_shell_block
 from support.server import fetch_metrics
 from support.store_emulator import BUCKET
@@ -142,3 +143,23 @@ def test_the_runbook_recovers_from_a_lost_region(start_cluster):
         assert connection.execute(query.replace(":promoted_lsn", str(lsn))).fetchone()[0] == lsn
         assert connection.execute(SUM_QUERY).fetchone() == (20000, 20000)
         assert parse_report(run_shell_block(backup, final_checks))["lsn"] == lsn
+
+
+def test_copies_to_a_bucket_with_object_lock(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=0)
+    with run_minio(tmp_path / "minio") as endpoint, cluster.connect() as writer:
+        backup = Backup(cluster, endpoint=endpoint, bucket="locked")
+        backup.s3.create_bucket(Bucket="locked", ObjectLockEnabledForBucket=True)
+        rule = {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 1}}
+        backup.s3.put_object_lock_configuration(
+            Bucket="locked", ObjectLockConfiguration={"ObjectLockEnabled": "Enabled", "Rule": rule}
+        )
+        create_lines(writer)
+        for amount in (2, 3):
+            writer.execute(f"UPDATE lines SET amount = {amount}")
+            lsn = parse_report(backup.run_backup())["lsn"]
+        versions = backup.s3.list_object_versions(Bucket="locked")["Versions"]
+        assert len(versions) == len(backup.list_keys())
+        assert parse_report(backup.run_offline_command("reincarnate"))["lsn"] == lsn
+        with backup.connect() as reader:
+            assert reader.execute(SUM_QUERY).fetchone() == (20000, 60000)

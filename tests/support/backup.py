@@ -24,10 +24,11 @@ def parse_report(result):
 class Backup:
     """A prefix in the cluster's store, or in the store at `endpoint`, whose listings are prompt."""
 
-    def __init__(self, cluster, prefix="backup", endpoint=None):
+    def __init__(self, cluster, prefix="backup", endpoint=None, bucket=BUCKET):
         self.cluster = cluster
+        self.bucket = bucket
         self.prefix = prefix
-        self.url = f"s3://{BUCKET}/{prefix}"
+        self.url = f"s3://{bucket}/{prefix}"
         self.endpoint = endpoint or cluster.store_status["endpoint"]
         self.store_arguments = ["--store", self.url, "--endpoint", self.endpoint]
         self.source_arguments = get_store_arguments(cluster)
@@ -72,7 +73,7 @@ class Backup:
     def list_keys(self, prefix=""):
         """Returns them without the backup's prefix."""
         pages = self.s3.get_paginator("list_objects_v2").paginate(
-            Bucket=BUCKET, Prefix=f"{self.prefix}/{prefix}"
+            Bucket=self.bucket, Prefix=f"{self.prefix}/{prefix}"
         )
         entries = (entry for page in pages for entry in page.get("Contents", []))
         return [entry["Key"].removeprefix(f"{self.prefix}/") for entry in entries]
