@@ -4,11 +4,11 @@
 `DETACH PARTITION`, `DROP TABLE` and `PURGE HISTORY` of one month in six, the purge succeeded, but the parent's current
 version still had the key prefixes and value hashes of that month. An exchange leaves the same entries.
 
-**Fix.** The purge fails with 2BP01 while a merged segment of another table names a purged object as a source. The message
-names that table and `VACUUM FULL`, as it does for a clone.
+**First attempt.** The purge failed with 2BP01 while a merged segment named a purged object as a source. That missed a source which
+the parent had replaced before the detach, and asked for `VACUUM FULL` of the whole parent.
 
-**Remaining.** A source that the parent replaced before the detach was never an object of the purged table, and is not detected.
-Neither is a merge that was in progress during the detach.
-Refusing for every stale source would cover that, but a table with frequent corrections nearly always has one.
-Dropping only the parent's merged segments would cover it too, and cost far less than `VACUUM FULL`. That needs a commit between
-the planning of the purge and its record, and is not built.
+**Fix.** The purge first commits the drop of the merged segments of each table that it purges, and of any other that names a purged
+source. It then plans again, and ends the former versions of those tables too. That reads each table's version once.
+
+**Remaining.** The parent is not found if the detach has expired from the history, and so has each index segment that the partition had then.
+`docs/history.md` lists that among what a purge does not reach.

@@ -65,8 +65,9 @@ A version expires when both the wall clock and the logged sum of the primaries' 
 period. A wall clock that was ahead would then retain versions for ever, so twice the period of waits suffices.
 Commit times are not forced to increase: after one jump, that would misdate every later commit.
 
-## For a backup
+## Erasure
 
-Segments and catalogs are ordinary objects, and a `HISTORY` record names each new segment. A copier that follows the log
-therefore needs `diff_versions` for a COMMIT, the last root segment for a `HISTORY`, and `list_history_objects` for its
-first copy. A restore links only objects that it already has. A purge reaches it as garbage.
+| Leak | Rule now |
+|---|---|
+| A cache's second erasure followed a timer, but a statement or a backup can delay collection for longer | Garbage batches name their purge, so each server sees when the last one is deleted |
+| Two purges within one `--retention` each listed another version as the large tree, and deleted the other's root | A repeated purge lists the earlier one's objects singly. Making the collector wait instead would let one failing tree block others |
