@@ -123,7 +123,7 @@ Task<> BackupWorkload::check_convergence() {
     problem = !status ? status.error().message : lsn_ < checker_.get_last_lsn() ? "it lags" : "";
     const auto listing =
         run_to_completion(bucket_.objects.list_objects(std::string(kObjectPrefix), "", {}));
-    for (const auto& [key, size] : listing.value()) {
+    for (const auto& [key, size, entity_tag] : listing.value()) {
       if (!run_to_completion(source_bucket_.objects.read_object(key, {})))
         problem = "it keeps " + key;
     }
