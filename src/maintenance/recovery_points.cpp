@@ -204,8 +204,10 @@ class RecoverySearch {
     CO_ASSIGN_OR_RETURN(log,
                         co_await confirm_log_end(reader_, lister_, log, options_.listing_delay));
     has_running_primary_ = log.has_running_primary;
-    // The unpublished slots of a backup can follow the fence of an interrupted promotion.
-    if (!log.problem || (is_backup(log) && objects_.pointer.message && ends_with_fence(log.state)))
+    // The unpublished slots of a backup can follow the fence of an interrupted promotion. The
+    // audit then stops before it reads `lease`.
+    const bool is_backup = objects_.lease.message && objects_.lease.message->is_backup();
+    if (!log.problem || (is_backup && objects_.pointer.message && ends_with_fence(log.state)))
       co_return log;
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}{}",
                          objects_.pointer.message ? "" : "`checkpoint` is missing, and ",
