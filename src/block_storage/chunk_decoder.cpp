@@ -234,6 +234,7 @@ void append_rows(ByteReader page, ChunkType type, RowRange rows, ColumnVector& c
 
 ChunkType get_chunk_type(const DataType& type) {
   using enum TypeId;
+  if (type.is_array || type == DataType{kNumeric}) return ChunkType::kByteArray;
   switch (type.id) {
     case kBoolean:
       return ChunkType::kBoolean;
@@ -244,7 +245,10 @@ ChunkType get_chunk_type(const DataType& type) {
     case kBigint:
     case kTimestamp:
     case kTimestampTz:
+    case kTime:
       return ChunkType::kInt64;
+    case kInterval:
+      return ChunkType::kWideDecimal;
     case kNumeric:
       return type.precision > kMaxIntegerPrecision ? ChunkType::kWideDecimal : ChunkType::kInt64;
     case kReal:

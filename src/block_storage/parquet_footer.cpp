@@ -41,7 +41,7 @@ parquet::schema::NodePtr make_schema_node(const std::string& name, const DataTyp
         physical == Type::FIXED_LEN_BYTE_ARRAY ? kFixedLength : -1);
   };
   using enum TypeId;
-  switch (type.id) {
+  switch (type.is_array || type == DataType{kNumeric} ? kText : type.id) {
     case kBoolean:
       return make_node(Type::BOOLEAN, LogicalType::None());
     case kSmallint:
@@ -60,6 +60,14 @@ parquet::schema::NodePtr make_schema_node(const std::string& name, const DataTyp
       return make_node(
           type.precision > kMaxIntegerPrecision ? Type::FIXED_LEN_BYTE_ARRAY : Type::INT64,
           LogicalType::Decimal(type.precision, type.scale));
+    case kTime:
+      return make_node(Type::INT64, LogicalType::Time(false, LogicalType::TimeUnit::MICROS));
+    case kInterval:
+      // Parquet's INTERVAL has no sign and no microseconds.
+      return make_node(Type::FIXED_LEN_BYTE_ARRAY, LogicalType::None());
+    case kJson:
+    case kJsonb:
+      return make_node(Type::BYTE_ARRAY, LogicalType::JSON());
     case kReal:
       return make_node(Type::FLOAT, LogicalType::None());
     case kDouble:

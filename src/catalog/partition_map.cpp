@@ -61,13 +61,18 @@ std::size_t PartitionMap::count_starting_by(std::string_view value) const {
   return get_page_start(page) + static_cast<std::size_t>(next - indexes.begin());
 }
 
+std::optional<std::size_t> PartitionMap::find_default() const {
+  const std::size_t count = count_starting_by(kDefaultPartitionBound);
+  return count > 0 && get_view(count - 1).is_default() ? std::optional(count - 1) : std::nullopt;
+}
+
 std::optional<std::size_t> PartitionMap::find_by_value(std::string_view value) const {
   const KeyRange point{EncodedKey(value), EncodedKey(value) + '\0'};
   // Ranges do not overlap, so only the nearest can match. The values of lists can interleave.
   for (std::size_t index = count_starting_by(value); index-- > 0;) {
     const PartitionView partition = get_view(index);
     if (partition.overlaps(point)) return index;
-    if (!partition.is_list()) break;
+    if (!partition.is_list() && !partition.is_default()) break;
   }
   return std::nullopt;
 }
@@ -75,8 +80,9 @@ std::optional<std::size_t> PartitionMap::find_by_value(std::string_view value) c
 void PartitionMap::find_overlapping(const KeyRange& range,
                                     std::vector<std::size_t>& indexes) const {
   if (size() == 0) return;
-  const std::size_t first =
-      get_view(0).is_list() ? 0 : std::max<std::size_t>(count_starting_by(range.lower), 1) - 1;
+  const std::size_t count = has_list_partitions() ? 0 : count_starting_by(range.lower);
+  // The second partition may be the DEFAULT one, within the range of the first.
+  const std::size_t first = count <= 2 ? 0 : count - 1;
   for (std::size_t index = first; index < size(); ++index) {
     const PartitionView partition = get_view(index);
     if (range.upper && partition.lower_bound >= *range.upper) break;

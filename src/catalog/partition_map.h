@@ -32,6 +32,9 @@ class PartitionMap {
   std::span<const std::shared_ptr<const PartitionPage>> get_pages() const { return pages_; }
 
   std::optional<std::size_t> find_by_name(std::string_view name) const;
+  std::optional<std::size_t> find_default() const;
+  bool has_list_partitions() const { return size() > 0 && get_view(size() - 1).is_list(); }
+  /// Neither this nor `find_overlapping` finds the DEFAULT partition.
   std::optional<std::size_t> find_by_value(std::string_view value) const;
   /// Appends, in order, the partitions that may hold a value of `range`.
   void find_overlapping(const KeyRange& range, std::vector<std::size_t>& indexes) const;

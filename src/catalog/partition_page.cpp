@@ -34,7 +34,7 @@ bool PartitionView::overlaps(const KeyRange& range) const {
     const std::string_view value = reader.read_sized_bytes();
     if (value >= range.lower) return range.contains(value);
   }
-  return !is_list();
+  return !is_list() && !is_default();
 }
 
 Partition PartitionView::copy_partition() const {

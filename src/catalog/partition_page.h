@@ -13,7 +13,13 @@
 
 namespace fenceline {
 
+/// Both bounds of the DEFAULT partition. No encoded value is that short, so its range is empty, and
+/// only a partition from MINVALUE precedes it.
+inline constexpr std::string_view kDefaultPartitionBound{"\0", 1};
+
 struct Partition {
+  bool is_default() const { return bounds.lower == kDefaultPartitionBound; }
+  /// False for the DEFAULT partition.
   bool contains(std::string_view value) const;
 
   /// Empty for the only partition of an unpartitioned table.
@@ -28,6 +34,7 @@ struct Partition {
 /// A Partition that refers to the bytes of its page.
 struct PartitionView {
   bool is_list() const { return !list_values.empty(); }
+  bool is_default() const { return lower_bound == kDefaultPartitionBound; }
   /// Whether the partition may hold a value of `range`.
   bool overlaps(const KeyRange& range) const;
   Partition copy_partition() const;

@@ -54,7 +54,7 @@ void remove_duplicates(std::vector<std::size_t>& values) {
 std::vector<std::size_t> find_matching_partitions(const PartitionMap& map,
                                                   const ColumnConstraint& constraint) {
   std::vector<std::size_t> indexes;
-  if (constraint.ranges.size() < 2 || map.size() == 0 || !map.get_view(0).is_list()) {
+  if (constraint.ranges.size() < 2 || !map.has_list_partitions()) {
     for (const KeyRange& range : constraint.ranges) map.find_overlapping(range, indexes);
     remove_duplicates(indexes);
     return indexes;
@@ -145,6 +145,9 @@ void TableScan::select_partitions() {
   if (const ColumnConstraint* constraint =
           constraints_.find(table_->definition->partition_column)) {
     partitions_ = find_matching_partitions(map, *constraint);
+    if (const auto index =
+            table_->definition->has_default_partition ? map.find_default() : std::nullopt)
+      partitions_.insert(std::ranges::lower_bound(partitions_, *index), *index);
     std::erase_if(partitions_, [&](std::size_t index) {
       const std::optional<std::string_view> summaries = map.find_summaries(index);
       return !summaries || !constraints_.may_match(*summaries);

@@ -7,6 +7,7 @@
 #include "common/byte_order.h"
 #include "schema/array_text.h"
 #include "schema/datetime_text.h"
+#include "schema/inet_address.h"
 #include "schema/interval_text.h"
 #include "schema/number_text.h"
 #include "schema/numeric_binary.h"
@@ -20,6 +21,7 @@ namespace {
 using enum TypeId;
 
 const FormatOptions kUnusedOptions;
+constexpr char kJsonbVersion = 1;
 
 /// PostgreSQL counts from 2000-01-01.
 constexpr std::int64_t kEpochOffsetDays = 10'957;
@@ -93,6 +95,12 @@ void append_scalar(std::string& output, const DataType& type, const ColumnVector
       append_big_endian(output, interval.days);
       return append_big_endian(output, interval.months);
     }
+    case kJsonb:
+      output.append(1, kJsonbVersion).append(column.get_bytes(row));
+      return;
+    case kInet:
+      output += parse_inet_text(column.get_bytes(row)).value().encode_binary();
+      return;
     case kPgLsn:
       return append_big_endian(output, decode_pg_lsn(column.get_bytes(row)));
     default:
@@ -242,11 +250,16 @@ Result<Value> parse_binary(const DataType& type, std::string_view bytes) {
     return make_error(ErrorCode::kFeatureNotSupported, "input of type {} is not supported", type);
   if (type.is_array) return parse_array(type, bytes);
   const std::int16_t size = describe_type(type.id).size;
-  if (size > 0 && type.id != kName && size != std::ssize(bytes)) {
+  if (size > 0 && type.id != kName && type.id != kEnum && size != std::ssize(bytes)) {
     return make_binary_error(type, bytes);
   }
   const char* data = bytes.data();
   switch (type.id) {
+    case kJsonb:
+      if (!bytes.starts_with(kJsonbVersion)) return make_binary_error(type, bytes);
+      return parse_text(type, bytes.substr(1), {});
+    case kInet:
+      return parse_inet_binary(bytes).transform(&InetAddress::format_text);
     case kPgLsn:
       return encode_pg_lsn(load_big_endian<std::uint64_t>(data));
     case kBoolean:

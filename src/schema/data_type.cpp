@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/assertion.h"
+#include "schema/table_definition.h"
 
 namespace fenceline {
 namespace {
@@ -24,6 +25,8 @@ constexpr auto kTypeDescriptions = std::to_array<TypeDescription>({
     {kText, 1009, "text", "text", -1},
     {kOid, 1028, "oid", "oid", 4},
     {kJson, 199, "json", "json", -1},
+    {kJsonb, 3807, "jsonb", "jsonb", -1},
+    {kInet, 1041, "inet", "inet", -1},
     {kReal, 1021, "float4", "real", 4},
     {kDouble, 1022, "float8", "double precision", 8},
     {kUnknown, 0, "unknown", "unknown", -2},
@@ -46,6 +49,9 @@ constexpr auto kTypeDescriptions = std::to_array<TypeDescription>({
     {kRecord, 0, "record", "record", -1},
     {kVoid, 0, "void", "void", 4},
 });
+
+/// No statement can name it.
+constexpr TypeDescription kEnumDescription{kEnum, 2277, "anyenum", "anyenum", 4};
 
 /// PostgreSQL adds the size of a variable-length header to each type modifier.
 constexpr std::int32_t kTypeModifierOffset = 4;
@@ -82,12 +88,14 @@ PhysicalType DataType::get_physical_type() const {
 std::span<const TypeDescription> get_type_descriptions() { return kTypeDescriptions; }
 
 const TypeDescription& describe_type(TypeId id) {
+  if (id == kEnum) return kEnumDescription;
   const auto description = std::ranges::find(kTypeDescriptions, id, &TypeDescription::id);
   FENCELINE_ASSERT(description != kTypeDescriptions.end());
   return *description;
 }
 
 std::uint32_t get_type_oid(const DataType& type) {
+  if (type.enum_type != nullptr) return type.enum_type->oid + (type.is_array ? 1 : 0);
   return type.is_array ? describe_type(type.id).array_oid : std::to_underlying(type.id);
 }
 
@@ -123,12 +131,11 @@ bool is_catalog_type(const DataType& type) {
 }
 
 bool is_column_type(const DataType& type) {
-  constexpr std::array kOtherTypes = {kChar,   kName, kOid,      kJson, kUnknown,
-                                      kBpchar, kTime, kInterval, kPgLsn};
-  if (type.is_array || is_catalog_type(type) || std::ranges::contains(kOtherTypes, type.id))
-    return false;
-  return type.id != kNumeric || (type.precision >= 1 && type.precision <= kMaxNumericPrecision &&
-                                 type.scale <= type.precision);
+  constexpr std::array kOtherTypes = {kChar, kName, kOid, kUnknown, kPgLsn};
+  if (type.id == kEnum) return type.enum_type != nullptr;
+  if (is_catalog_type(type) || std::ranges::contains(kOtherTypes, type.id)) return false;
+  return type.id != kNumeric ||
+         (type.precision <= kMaxNumericPrecision && type.scale <= type.precision);
 }
 
 bool has_physical_equality(const DataType& type) {
@@ -145,7 +152,7 @@ bool has_physical_order(const DataType& type) {
 }
 
 std::string format_as(const DataType& type) {
-  std::string text(describe_type(type.id).sql_name);
+  std::string text(type.enum_type ? type.enum_type->name.name : describe_type(type.id).sql_name);
   if (type.precision != 0) text += fmt::format("({},{})", type.precision, type.scale);
   if (type.max_length != 0) text += fmt::format("({})", type.max_length);
   if (type.is_array) text += "[]";

@@ -12,6 +12,11 @@ namespace fenceline {
 
 using Oid = std::uint32_t;
 
+/// PostgreSQL's FirstNormalObjectId.
+inline constexpr Oid kFirstAssignedOid = 16384;
+/// Some clients read an OID as a signed integer.
+inline constexpr Oid kAssignedOidCount = (Oid{1} << 31) - kFirstAssignedOid;
+
 inline constexpr std::size_t kAliasOidSize = 8;
 
 bool is_oid_alias(const DataType& type);

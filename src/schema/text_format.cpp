@@ -5,13 +5,18 @@
 #include <bit>
 
 #include "common/allocation_guard.h"
+#include "common/utf8.h"
 #include "schema/array_text.h"
 #include "schema/datetime_text.h"
+#include "schema/enum_labels.h"
+#include "schema/inet_address.h"
 #include "schema/interval_text.h"
+#include "schema/json_text.h"
 #include "schema/number_text.h"
 #include "schema/object_identifier.h"
 #include "schema/pg_lsn.h"
 #include "schema/string_text.h"
+#include "schema/table_definition.h"
 
 namespace fenceline {
 namespace {
@@ -43,6 +48,18 @@ Result<std::string> normalize_array_text(DataType type, std::string_view text,
   }
   RETURN_IF_ERROR(check_allocation(2 * size));
   return join_array_text(elements);
+}
+
+Result<std::string> parse_padded_string(const DataType& type, std::string_view text) {
+  ASSIGN_OR_RETURN(text, parse_string(type, text));
+  return std::string(text).append(
+      std::max<std::int64_t>(type.max_length - count_characters(text), 0), ' ');
+}
+
+Result<std::string_view> parse_enum_label(const DataType& type, std::string_view text) {
+  RETURN_IF_ERROR(validate_text(text));
+  if (type.enum_type == nullptr || std::ranges::contains(type.enum_type->labels, text)) return text;
+  return make_enum_label_error(type.enum_type->name.name, text);
 }
 
 /// Parses `text`, and passes the physical value to `consume`. Serves columns and single values.
@@ -79,6 +96,16 @@ Status parse_and_consume(const DataType& type, std::string_view text, const Form
       return parse_bytea(text).transform(consume);
     case kUuid:
       return parse_uuid(text).transform(consume);
+    case kBpchar:
+      return parse_padded_string(type, text).transform(consume);
+    case kEnum:
+      return parse_enum_label(type, text).transform(consume);
+    case kJson:
+      return validate_json_text(text).transform([&] { consume(text); });
+    case kJsonb:
+      return normalize_jsonb_text(text).transform(consume);
+    case kInet:
+      return parse_inet_text(text).transform(&InetAddress::format_text).transform(consume);
     case kPgLsn:
       return parse_pg_lsn(text).transform(consume);
     default:

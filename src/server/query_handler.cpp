@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ranges>
+
 #include "common/allocation_guard.h"
 #include "common/byte_order.h"
 #include "common/concurrency.h"
@@ -11,6 +13,7 @@
 #include "common/time_slice.h"
 #include "pgwire/backend_messages.h"
 #include "pgwire/sqlstate.h"
+#include "schema/object_identifier.h"
 #include "server/parameter_binding.h"
 #include "server/statement_latency.h"
 #include "sql/query/lexer.h"
@@ -376,7 +379,9 @@ EagerTask QueryHandler::parse_statement(std::string_view body) {
   ASSIGN_OR_RETURN(const ParseMessage message, decode_parse(body));
   std::vector<DataType> types;
   for (const std::uint32_t oid : message.parameter_oids) {
-    const std::optional<DataType> type = oid == 0 ? DataType() : find_type_by_oid(oid);
+    // An enum type is inferred, and then compared.
+    const std::optional<DataType> type =
+        oid == 0 || oid >= kFirstAssignedOid ? DataType() : find_type_by_oid(oid);
     if (!type)
       return make_error(ErrorCode::kFeatureNotSupported, "parameter type oid={} is not supported",
                         oid);
@@ -385,18 +390,25 @@ EagerTask QueryHandler::parse_statement(std::string_view body) {
   if (message.statement_name.empty()) session_.close_statement("");
   activity_.show_query(message.sql);
   if (auto statement = session_.try_prepare(message.sql, types))
-    return add_statement(message.statement_name, std::move(statement));
-  return prepare_statement(message.statement_name, message.sql, std::move(types));
+    return add_statement(message, std::move(statement));
+  return prepare_statement(message, std::move(types));
 }
 
-Task<Status> QueryHandler::prepare_statement(std::string_view name, std::string_view sql,
-                                             std::vector<DataType> types) {
-  CO_ASSIGN_OR_RETURN(auto statement, co_await session_.prepare(sql, std::move(types)));
-  co_return add_statement(name, std::move(statement));
+Task<Status> QueryHandler::prepare_statement(ParseMessage message, std::vector<DataType> types) {
+  CO_ASSIGN_OR_RETURN(auto statement, co_await session_.prepare(message.sql, std::move(types)));
+  co_return add_statement(message, std::move(statement));
 }
 
-Status QueryHandler::add_statement(std::string_view name,
+Status QueryHandler::add_statement(const ParseMessage& message,
                                    std::shared_ptr<const PreparedStatement> statement) {
+  for (const auto& [oid, type] :
+       std::views::zip(message.parameter_oids, statement->parameter_types)) {
+    if (oid >= kFirstAssignedOid && oid != get_type_oid(type))
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "parameter type oid={} is not supported where the statement takes type {}",
+                        oid, type);
+  }
+  const std::string_view name = message.statement_name;
   activity_.show_statement(statement->label);
   RETURN_IF_ERROR(session_.add_statement(name, std::move(statement)));
   constexpr std::size_t kMaxBlockStatementCount = 10'000;

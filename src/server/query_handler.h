@@ -55,9 +55,9 @@ class QueryHandler {
   Task<Status> check_syntax(std::string_view sql, std::span<const std::string_view> statements);
   Task<Status> run_statements(std::string_view sql, std::span<const std::string_view> statements);
   EagerTask parse_statement(std::string_view body);
-  Task<Status> prepare_statement(std::string_view name, std::string_view sql,
-                                 std::vector<DataType> types);
-  Status add_statement(std::string_view name, std::shared_ptr<const PreparedStatement> statement);
+  Task<Status> prepare_statement(pgwire::ParseMessage message, std::vector<DataType> types);
+  Status add_statement(const pgwire::ParseMessage& message,
+                       std::shared_ptr<const PreparedStatement> statement);
   EagerTask bind_portal(std::string_view body);
   /// The cases of `bind_portal` that wait, plan or fail.
   Task<Status> complete_binding(Binding binding);

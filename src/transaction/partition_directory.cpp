@@ -9,7 +9,9 @@ std::optional<std::size_t> find_partition(
     const PartitionMap& map, const absl::flat_hash_map<std::string, EncodedKey>& lower_bounds,
     std::string_view key) {
   const auto entry = lower_bounds.find(key);
-  return entry == lower_bounds.end() ? std::nullopt : map.find_by_value(entry->second);
+  if (entry == lower_bounds.end()) return std::nullopt;
+  return entry->second == kDefaultPartitionBound ? map.find_default()
+                                                 : map.find_by_value(entry->second);
 }
 
 }  // namespace

@@ -117,11 +117,12 @@ Status RowChanges::route_rows(const RowBatch& rows) {
     key.clear();
     if (!is_key_null) append_key_value(key, values, row);
     if (!partition || is_key_null || !partition->contains(key)) {
-      const std::optional<std::size_t> index =
+      std::optional<std::size_t> index =
           definition.partition_method == PartitionMethod::kList
               ? directory_.find_by_list_value(version_.partitions, key)
               : version_.partitions.find_by_value(key);
-      if (!index || is_key_null) {
+      if (!index || is_key_null) index = version_.partitions.find_default();
+      if (!index) {
         const ColumnDefinition& column = definition.columns[key_index];
         return std::unexpected(
             Error{ErrorCode::kCheckViolation,

@@ -62,6 +62,7 @@ Result<std::vector<ColumnId>> TableEditor::find_columns(const std::vector<std::s
       return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" appears twice in the key",
                         name);
     }
+    RETURN_IF_ERROR(check_key_type(*column));
     ids.push_back(column->id);
   }
   return ids;
@@ -84,11 +85,7 @@ Status TableEditor::add_column(ColumnDefinition column) {
     return make_error(ErrorCode::kTooManyColumns, "tables can have at most {} columns",
                       kMaxColumnCount);
   }
-  if (!is_column_type(column.type)) {
-    return make_error(ErrorCode::kFeatureNotSupported, "column \"{}\" cannot have type {}{}",
-                      column.name, column.type,
-                      column.type.id == TypeId::kNumeric ? "; use numeric(p,s) with p <= 38" : "");
-  }
+  RETURN_IF_ERROR(check_column_type(column));
   if (!column.is_nullable && is_null(column.initial_value) && has_rows()) {
     return add_subject(make_error(ErrorCode::kNotNullViolation,
                                   "column \"{}\" of relation \"{}\" contains null values",
@@ -121,6 +118,13 @@ Status TableEditor::drop_column(std::string_view name) {
     return make_error(
         ErrorCode::kFeatureNotSupported,
         "cannot drop column \"{}\": it is part of the primary key, or the only column", name);
+  }
+  for (const ColumnDefinition& other : definition_.columns) {
+    if (std::ranges::contains(other.generation_columns, id))
+      return make_error(
+          ErrorCode::kDependentObjectsStillExist,
+          "cannot drop column \"{}\" because generated column \"{}\" uses it; use CASCADE", name,
+          other.name);
   }
   const auto has_column = [&](const auto& index) {
     return std::ranges::contains(index.columns, id);
@@ -167,6 +171,10 @@ Task<Status> TableEditor::rename_table(std::string new_name) {
 
 Status TableEditor::set_partitioning(PartitionMethod method, std::string_view column_name) {
   ASSIGN_OR_RETURN(const ColumnDefinition* column, find_column(column_name));
+  RETURN_IF_ERROR(check_key_type(*column, method == PartitionMethod::kRange));
+  if (column->is_generated())
+    return make_error(ErrorCode::kInvalidObjectDefinition,
+                      "cannot use generated column \"{}\" in partition key", column_name);
   definition_.partition_method = method;
   definition_.partition_column = column->id;
   partitions_ = {};
@@ -266,12 +274,17 @@ Status TableEditor::add_partition(const Partition& partition) {
     return make_error(ErrorCode::kProgramLimitExceeded, "tables can have at most {} partitions",
                       kMaxPartitionCount);
   }
-  if (!partition.bounds.contains(partition.bounds.lower)) {
+  if (!partition.is_default() && !partition.bounds.contains(partition.bounds.lower)) {
     return make_error(ErrorCode::kInvalidObjectDefinition,
                       "empty range bound specified for partition \"{}\"", partition.name);
   }
   std::vector<std::size_t> overlapping;
-  if (partition.list_values.empty()) partitions_.find_overlapping(partition.bounds, overlapping);
+  if (partition.is_default()) {
+    if (const std::optional<std::size_t> index = partitions_.find_default())
+      overlapping.push_back(*index);
+  } else if (partition.list_values.empty()) {
+    partitions_.find_overlapping(partition.bounds, overlapping);
+  }
   for (const EncodedKey& value : partition.list_values) {
     if (const std::optional<std::size_t> index = directory_.find_by_list_value(partitions_, value))
       overlapping.push_back(*index);
@@ -283,7 +296,16 @@ Status TableEditor::add_partition(const Partition& partition) {
   }
   directory_.add_partition(partition);
   partitions_.add_partition(partition);
+  definition_.has_default_partition |= partition.is_default();
   return {};
+}
+
+Task<Status> TableEditor::check_default_rows() {
+  const std::optional<std::size_t> index = partitions_.find_default();
+  if (!index) co_return Status();
+  const PartitionContent content = partitions_[*index].content;
+  co_return co_await check_default_partition(transaction_.get_writer_services().cache, definition_,
+                                             content, definition_.partition_column, partitions_);
 }
 
 void TableEditor::drop_partition(std::size_t index) {
@@ -291,6 +313,7 @@ void TableEditor::drop_partition(std::size_t index) {
   directory_.remove_partition(partitions_[index]);
   definition_.listed_partition_tables.erase(partitions_[index].name);
   partitions_.remove_partition(index);
+  definition_.has_default_partition = partitions_.find_default().has_value();
 }
 
 void TableEditor::truncate_partition(std::size_t index) {
@@ -312,8 +335,11 @@ Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_
   if (definition_.partition_method != PartitionMethod::kNone) {
     const ColumnId column =
         source.columns[definition_.get_column_index(definition_.partition_column)].id;
-    CO_RETURN_IF_ERROR(
-        co_await check_partition_bounds(services.cache, source, content, column, partition));
+    Task<Status> check =
+        partition.is_default()
+            ? check_default_partition(services.cache, source, content, column, partitions_)
+            : check_partition_bounds(services.cache, source, content, column, partition);
+    CO_RETURN_IF_ERROR(co_await std::move(check));
   }
   if (!std::ranges::contains(origins_, origin) && !content.is_empty()) origins_.push_back(origin);
   const PartitionWriter writer(services, definition_);

@@ -48,6 +48,11 @@ class TableEditor {
   [[nodiscard]] Status drop_column(std::string_view name);
   [[nodiscard]] Status rename_column(std::string_view name, std::string new_name);
   Task<Status> rename_table(std::string new_name);
+  /// Changes values of rows that have every column.
+  using RowConversion = std::function<Task<Status>(RowBatch&)>;
+  /// Replaces the column with the ID of `column`, and rewrites all rows after `convert_rows`. Calls
+  /// `finish` if there are any.
+  Task<Status> rewrite_column(ColumnDefinition column, RowConversion convert_rows);
 
   /// Rewrites all rows, and so calls `finish` if there are any. An empty `name` is generated.
   Task<Status> set_primary_key(std::string name, std::vector<std::string> column_names);
@@ -65,7 +70,10 @@ class TableEditor {
   /// Reads and writes no manifest.
   [[nodiscard]] Status drop_index(std::string_view name);
 
+  /// The caller must then await `check_default_rows`, unless the table has no DEFAULT partition.
   [[nodiscard]] Status add_partition(const Partition& partition);
+  /// Errors: kCheckViolation if a row of the DEFAULT partition belongs to another partition.
+  Task<Status> check_default_rows();
   void drop_partition(std::size_t index);
   void truncate_partition(std::size_t index);
   /// Replaces all objects of a partition by ones that hold only its rows, and calls `finish`.
@@ -116,7 +124,8 @@ class TableEditor {
   /// Errors: kFeatureNotSupported unless the unique key `columns` includes the partition column.
   Status check_partition_column(const std::vector<ColumnId>& columns) const;
   /// Stores the rows of `source`, which has another primary key, in the order of the present one.
-  Task<Status> rewrite_rows(TableVersion source, std::optional<std::size_t> only_partition = {});
+  Task<Status> rewrite_rows(TableVersion source, std::optional<std::size_t> only_partition = {},
+                            RowConversion convert_rows = {});
   /// Checks the CHECK constraints and unique indexes that `source` does not prove for a partition.
   Task<Status> check_installed_rows(std::size_t index, const TableDefinition& source);
   /// Makes this table the subject of an error.

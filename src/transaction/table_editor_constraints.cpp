@@ -32,8 +32,12 @@ bool proves_check(const TableDefinition& source, const TableDefinition& target,
   });
 }
 
-Task<Status> insert_batches(RowChanges& changes, std::span<const RowBatch> batches) {
-  for (const RowBatch& batch : batches) CO_RETURN_IF_ERROR(co_await changes.insert_rows(batch));
+Task<Status> insert_batches(RowChanges& changes, const TableEditor::RowConversion& convert_rows,
+                            std::span<const RowBatch> batches) {
+  for (RowBatch batch : batches) {
+    if (convert_rows) CO_RETURN_IF_ERROR(co_await convert_rows(batch));
+    CO_RETURN_IF_ERROR(co_await changes.insert_rows(std::move(batch)));
+  }
   co_return Status();
 }
 
@@ -80,8 +84,18 @@ Task<Status> TableEditor::drop_primary_key() {
   co_return co_await rewrite_rows(std::move(source));
 }
 
+Task<Status> TableEditor::rewrite_column(ColumnDefinition column, RowConversion convert_rows) {
+  TableVersion source = make_version();
+  column.initial_value = Null();
+  const std::size_t index = definition_.get_column_index(column.id);
+  definition_.columns[index] = std::move(column);
+  co_return add_table_subject(
+      co_await rewrite_rows(std::move(source), std::nullopt, std::move(convert_rows)));
+}
+
 Task<Status> TableEditor::rewrite_rows(TableVersion source,
-                                       std::optional<std::size_t> only_partition) {
+                                       std::optional<std::size_t> only_partition,
+                                       RowConversion convert_rows) {
   if (!has_rows()) co_return Status();
   // The discarded objects stay readable until the end of the statement.
   for (std::size_t index = 0; index < partitions_.size(); ++index) {
@@ -99,7 +113,7 @@ Task<Status> TableEditor::rewrite_rows(TableVersion source,
     if (only_partition.value_or(partition) != partition) continue;
     RowChanges changes(transaction_, get_table(), false);
     const std::function<Task<Status>(std::span<const RowBatch>)> insert =
-        std::bind_front(insert_batches, std::ref(changes));
+        std::bind_front(insert_batches, std::ref(changes), std::cref(convert_rows));
     CO_RETURN_IF_ERROR(co_await visit_partition_rows(scan, partition, insert));
     CO_RETURN_IF_ERROR(co_await changes.finish());
   }

@@ -8,6 +8,7 @@
 #include "catalog/index_progress.h"
 #include "history/access_rules.h"
 #include "transaction/content_disposal.h"
+#include "transaction/content_validation.h"
 #include "transaction/row_visitor.h"
 #include "transaction/table_editor.h"
 
@@ -29,10 +30,17 @@ TableDefinition project_definition(const TableVersion& past, const TableDefiniti
       // Only a restore gives an ID that was in use to a column, whose values the rows may lack.
       if (column.id < past.definition->next_column_id) return *past.definition;
       column.is_nullable |= is_null(column.initial_value);
+      column.generation_expression.clear();
+      if (is_null(column.initial_value)) column.domain = nullptr;
     } else {
       column.is_nullable |= past_column->is_nullable;
       column.name = past_column->name;
-      column.type = past_column->type;
+      if (!is_stored_alike(past_column->type, column.type)) column.type = past_column->type;
+      if (column.domain && (!past_column->domain || past_column->domain->oid != column.domain->oid))
+        column.domain = nullptr;
+      if (past_column->generation_expression != column.generation_expression ||
+          past_column->generation_columns != column.generation_columns)
+        column.generation_expression.clear();
       column.initial_value = past_column->initial_value;
     }
   }
@@ -93,6 +101,7 @@ Task<Status> TableEditor::restore_table(const TableState& past, Lsn lsn) {
   const PartitionMap replaced = std::exchange(partitions_, past.version->partitions);
   // Each installation writes a new page, so that no page of `past` stays linked.
   directory_ = {};
+  definition_.has_default_partition = partitions_.find_default().has_value();
   // The rows may violate a constraint that was NOT VALID, as they did then.
   std::erase_if(definition_.checks, std::not_fn(&CheckDefinition::is_validated));
   const ChangeRecorder::Source origin{past.entry.id, lsn};
@@ -140,7 +149,10 @@ Task<Status> TableEditor::restore_partition(const TableState& past, Lsn lsn,
   }
   Partition partition = past.version->partitions[*past_index];
   PartitionContent content = std::exchange(partition.content, {});
-  if (!find_partition(name)) CO_RETURN_IF_ERROR(add_partition(partition));
+  if (!find_partition(name)) {
+    CO_RETURN_IF_ERROR(add_partition(partition));
+    CO_RETURN_IF_ERROR(co_await check_default_rows());
+  }
   CO_ASSIGN_OR_RETURN(const std::size_t index, find_partition(name));
   std::vector<ColumnDefinition> unproven_columns;
   for (const auto& [past_column, column] : std::views::zip(source.columns, definition_.columns)) {

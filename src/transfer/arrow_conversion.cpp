@@ -10,6 +10,8 @@
 #include <bit>
 #include <cstring>
 
+#include "schema/datetime_text.h"
+#include "schema/text_format.h"
 #include "transfer/arrow_status.h"
 
 namespace fenceline::transfer {
@@ -22,13 +24,21 @@ Value get_element(const arrow::Array& array, std::int64_t row) {
   return Physical(static_cast<const Array&>(array).GetView(row));
 }
 
-Result<Value> get_timestamp(const arrow::TimestampArray& array, std::int64_t row) {
+/// Other types are exported as their text.
+TypeId get_exported_id(const DataType& type) {
+  return type.is_array || type == DataType{kNumeric} ? kText : type.id;
+}
+
+template <typename Array>
+Result<Value> get_microseconds(const Array& array, std::int64_t row) {
   // Indexed by arrow::TimeUnit.
   constexpr std::array<std::int64_t, 4> kNanosecondsPerUnit = {1'000'000'000, 1'000'000, 1'000, 1};
-  const auto unit = static_cast<const arrow::TimestampType&>(*array.type()).unit();
+  const auto unit = static_cast<const Array::TypeClass&>(*array.type()).unit();
   const Int128 nanoseconds = Int128{array.Value(row)} * kNanosecondsPerUnit[unit];
   const auto microseconds = static_cast<std::int64_t>(nanoseconds / 1000);
-  if (Int128{microseconds} * 1000 == nanoseconds) return microseconds;
+  const bool is_in_range = std::same_as<Array, arrow::TimestampArray> ||
+                           (microseconds >= 0 && microseconds <= kMicrosecondsPerDay);
+  if (Int128{microseconds} * 1000 == nanoseconds && is_in_range) return microseconds;
   return make_error(ErrorCode::kDatetimeFieldOverflow,
                     "the timestamp is out of range or has a fraction of a microsecond");
 }
@@ -105,6 +115,9 @@ std::optional<DataType> find_equivalent_type(const arrow::DataType& type) {
       return find_equivalent_type(*static_cast<const arrow::ExtensionType&>(type).storage_type());
     case DATE32:
       return DataType{kDate};
+    case TIME32:
+    case TIME64:
+      return DataType{kTime};
     case TIMESTAMP:
       return DataType{static_cast<const arrow::TimestampType&>(type).timezone().empty()
                           ? kTimestamp
@@ -173,7 +186,11 @@ Result<Value> get_arrow_value(const arrow::Array& array, std::int64_t row) {
     case DATE32:
       return get_element<arrow::Date32Array>(array, row);
     case TIMESTAMP:
-      return get_timestamp(static_cast<const arrow::TimestampArray&>(array), row);
+      return get_microseconds(static_cast<const arrow::TimestampArray&>(array), row);
+    case TIME32:
+      return get_microseconds(static_cast<const arrow::Time32Array&>(array), row);
+    case TIME64:
+      return get_microseconds(static_cast<const arrow::Time64Array&>(array), row);
     case DECIMAL32:
       return get_decimal<std::int32_t>(array, row);
     case DECIMAL64:
@@ -187,7 +204,7 @@ Result<Value> get_arrow_value(const arrow::Array& array, std::int64_t row) {
 }
 
 std::shared_ptr<arrow::DataType> to_arrow_type(const DataType& type) {
-  switch (type.id) {
+  switch (get_exported_id(type)) {
     case kBoolean:
       return arrow::boolean();
     case kSmallint:
@@ -204,6 +221,8 @@ std::shared_ptr<arrow::DataType> to_arrow_type(const DataType& type) {
       return arrow::decimal128(type.precision, type.scale);
     case kDate:
       return arrow::date32();
+    case kTime:
+      return arrow::time64(arrow::TimeUnit::MICRO);
     case kTimestamp:
       return arrow::timestamp(arrow::TimeUnit::MICRO);
     case kTimestampTz:
@@ -221,7 +240,13 @@ Result<std::shared_ptr<arrow::Array>> to_arrow_array(const DataType& type,
                                                      const ColumnVector& column) {
   const std::shared_ptr<arrow::DataType> arrow_type = to_arrow_type(type);
   const auto get_bytes = [&](std::size_t row) { return column.get_bytes(row); };
-  switch (type.id) {
+  switch (get_exported_id(type)) {
+    case kTime:
+      return build_number_array<arrow::Time64Builder>(arrow_type, column, column.integers);
+    case kInterval:
+      return build_array<arrow::StringBuilder>(arrow_type, column, [&](std::size_t row) {
+        return format_text(type, column.get_value(row), {});
+      });
     case kBoolean:
       return build_number_array<arrow::BooleanBuilder>(arrow_type, column, column.integers);
     case kSmallint:

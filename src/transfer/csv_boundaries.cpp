@@ -22,7 +22,7 @@ bool may_be_one_value(const CsvField& field, const CsvField& next, const TableCo
                       const CsvHeader& header) {
   if (field.is_quoted || next.is_quoted || is_blank(field) || is_blank(next)) return false;
   const std::string text = field.text + header.delimiter + next.text;
-  if (column != nullptr && !is_string_type(column->type.id))
+  if (column != nullptr && !is_string_type(get_scalar_id(column->type)))
     return is_valid_in_any_notation(column->type, text);
   if (next.text.starts_with(' ')) return !header.has_padding;
   return column == nullptr && normalize_number(text, DecimalSeparator::kPoint) &&
@@ -47,7 +47,7 @@ bool may_have_split_value(const CsvRecord& record, const CsvHeader& header,
     const CsvField& next = record.fields[index + 1];
     if (may_be_one_value(record.fields[index], next, column, header)) return true;
     // After a split in any earlier field, `next` would be the value of `column`.
-    if (has_one_extra_field && column != nullptr && !is_string_type(column->type.id) &&
+    if (has_one_extra_field && column != nullptr && !is_string_type(get_scalar_id(column->type)) &&
         !is_missing_value(next.text, options) && !is_valid_in_any_notation(column->type, next.text))
       return false;
   }
@@ -75,7 +75,7 @@ bool may_be_merged_rows(std::string_view record_text, const CsvHeader& header,
     const std::vector<std::string_view> fields = absl::StrSplit(line, header.delimiter);
     bool is_prose = false;
     for (const auto& [column, index] : std::views::zip(mapping.columns, mapping.field_indexes)) {
-      if (is_string_type(column.type.id)) continue;
+      if (is_string_type(get_scalar_id(column.type))) continue;
       has_typed_column = true;
       if (is_missing_value(fields[index], options)) continue;
       is_prose =

@@ -183,7 +183,7 @@ class RecordConverter {
   bool is_null_field(const TableColumn& column, const CsvField& field) const {
     if (field.is_escaped_null || (!field.is_quoted && field.text == options_.null_text))
       return true;
-    if (!is_string_type(column.type.id)) return is_blank(field);
+    if (!is_string_type(get_scalar_id(column.type))) return is_blank(field);
     return !field.is_quoted && field.text.empty() &&
            options_.escape_style != EscapeStyle::kBackslash;
   }
@@ -283,25 +283,28 @@ class RecordConverter {
     if (is_null_field(column, field)) return append_null_value(output, column);
     ASSIGN_OR_RETURN(const bool is_ambiguous, is_ambiguous_null(column, field));
     if (is_ambiguous) return make_ambiguous_null_error(field.text);
-    if (type.id == TypeId::kBytea) return append_bytea(output, field.text);
-    if (is_number_type(type.id) && !std::ranges::all_of(field.text, absl::ascii_isdigit)) {
+    if (get_scalar_id(type) == TypeId::kBytea) return append_bytea(output, field.text);
+    if (is_number_type(get_scalar_id(type)) &&
+        !std::ranges::all_of(field.text, absl::ascii_isdigit)) {
       ASSIGN_OR_RETURN(
           std::string text,
           normalize_value(numbers_, field.text,
                           /*has_default=*/dialect_.is_marked_export && field.text.contains('.')));
-      if (is_integer_type(type.id) || (type.id == TypeId::kNumeric && type.scale == 0)) {
+      if (is_integer_type(get_scalar_id(type)) || (type.precision != 0 && type.scale == 0)) {
         ASSIGN_OR_RETURN(text, expand_exponent(std::move(text), field.text));
       }
       return append_text_value(output, type, text, options_.value_options);
     }
-    if (is_datetime_type(type.id)) {
+    if (is_datetime_type(get_scalar_id(type))) {
       ASSIGN_OR_RETURN(const std::string text,
                        normalize_value(dates_, field.text, /*has_default=*/false));
       return append_text_value(output, type, text, options_.value_options);
     }
-    return append_text_value(
-        output, type, is_text_type(type.id) ? field.text : absl::StripAsciiWhitespace(field.text),
-        options_.value_options);
+    return append_text_value(output, type,
+                             is_string_type(get_scalar_id(type)) || type.id == TypeId::kJson
+                                 ? field.text
+                                 : absl::StripAsciiWhitespace(field.text),
+                             options_.value_options);
   }
 
   Status append_bytea(ColumnVector& output, std::string_view text) const {
@@ -362,7 +365,8 @@ class RecordConverter {
       if (record.line <= header_.line) continue;
       for (const auto& [column, index] :
            std::views::zip(mapping_.columns, mapping_.field_indexes)) {
-        if (!notation.applies_to(column.type.id) || index >= record.fields.size()) continue;
+        if (!notation.applies_to(get_scalar_id(column.type)) || index >= record.fields.size())
+          continue;
         CsvField& field = record.fields[index];
         absl::StripAsciiWhitespace(&field.text);
         if (!is_null_field(column, field)) notation.observe_value(field.text, record.line);

@@ -31,7 +31,7 @@ enum class LineKind : std::uint8_t {
 };
 
 FieldKind classify_field(std::string_view text, const TableColumn* column) {
-  if (column == nullptr || is_string_type(column->type.id)) return FieldKind::kOther;
+  if (column == nullptr || is_string_type(get_scalar_id(column->type))) return FieldKind::kOther;
   if (text.ends_with(':')) return FieldKind::kLabel;
   if (is_valid_in_any_notation(column->type, text)) return FieldKind::kTypedValue;
   return is_prose_for_type(column->type, text) ? FieldKind::kLabel : FieldKind::kOther;
@@ -45,8 +45,8 @@ std::size_t count_values(const CsvRecord& record) {
 bool lacks_required_value(const CsvRecord& record, std::span<const TableColumn* const> columns) {
   return std::ranges::any_of(std::views::zip(record.fields, columns), [](const auto& entry) {
     const auto& [field, column] = entry;
-    return column != nullptr && !column->is_nullable && !is_string_type(column->type.id) &&
-           is_blank(field);
+    return column != nullptr && !column->is_nullable &&
+           !is_string_type(get_scalar_id(column->type)) && is_blank(field);
   });
 }
 
@@ -131,7 +131,7 @@ Status check_titles(const std::filesystem::path& path, const CsvHeader& header,
     if (kind != LineKind::kTitle && caption_line == 0) caption_line = record.line;
     named_column = record.fields.size() == 1 ? find_column(table, first_text) : nullptr;
     // Any title is a valid text, so only the spelling distinguishes `Invoice` from a header.
-    if (named_column != nullptr && is_string_type(named_column->type.id) &&
+    if (named_column != nullptr && is_string_type(get_scalar_id(named_column->type)) &&
         first_text != named_column->name && !std::ranges::contains(header.names, first_text))
       named_column = nullptr;
   }

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "transfer/csv_notation.h"
+#include "transfer/value_conversion.h"
 
 namespace fenceline::transfer {
 namespace {
@@ -172,7 +173,7 @@ class RowSummary {
         first_loaded_index_(mapping.field_indexes.front()),
         fields_(header.names.size()) {
     for (const auto& [column, index] : std::views::zip(mapping.columns, mapping.field_indexes))
-      fields_[index].is_number = is_number_type(column.type.id);
+      fields_[index].is_number = is_number_type(get_scalar_id(column.type));
   }
 
   void add_row(std::span<const CsvField> row) {

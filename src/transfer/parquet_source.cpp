@@ -69,14 +69,14 @@ std::optional<std::string> format_exact_float(const DataType& file_type, const V
                                               const DataType& column_type) {
   const auto* number = std::get_if<double>(&value);
   if (number == nullptr || !std::isfinite(*number)) return std::nullopt;
-  if (column_type.id == TypeId::kNumeric) {
+  if (get_scalar_id(column_type) == TypeId::kNumeric && column_type.precision != 0) {
     // A binary fraction of n digits has n decimal digits.
     const double scaled = std::ldexp(*number, column_type.scale);
     if (std::trunc(scaled) == scaled)
       return fmt::format("{:.{}f}", *number, int{column_type.scale});
   }
   // Writers such as pandas store an integer column that has NULLs as floats.
-  if ((is_integer_type(column_type.id) || is_text_type(column_type.id)) &&
+  if ((is_integer_type(get_scalar_id(column_type)) || is_text_type(get_scalar_id(column_type))) &&
       is_exact_integer(file_type, *number))
     return fmt::format("{:.0f}", *number);
   return std::nullopt;
@@ -136,7 +136,7 @@ Result<FieldType> resolve_field_type(parquet::ParquetFileReader& file, const arr
       *schema.group_node()->field(schema.group_node()->FieldIndex(field.name())));
   const parquet::ColumnDescriptor& leaf = *schema.Column(leaf_index);
   if (leaf.logical_type()->is_interval()) return refuse_type("INTERVAL");
-  if (column.type.id == TypeId::kBytea) {
+  if (get_scalar_id(column.type) == TypeId::kBytea) {
     if (type->id == TypeId::kBytea) return FieldType{*type};
     if (type->id != TypeId::kText)
       return make_error(ErrorCode::kDatatypeMismatch, "has the type {}, not bytea", *type);
@@ -151,7 +151,8 @@ Result<FieldType> resolve_field_type(parquet::ParquetFileReader& file, const arr
     type = DataType{time_zone == "" ? TypeId::kTimestamp : TypeId::kTimestampTz};
   }
   if (time_zone && has_utc_offset(*time_zone) &&
-      (column.type.id == TypeId::kTimestamp || column.type.id == TypeId::kDate)) {
+      (get_scalar_id(column.type) == TypeId::kTimestamp ||
+       get_scalar_id(column.type) == TypeId::kDate)) {
     return make_error(ErrorCode::kInvalidDatetimeFormat,
                       "has the time zone {:?}, and type {} would discard its UTC offset",
                       *time_zone, column.type);
@@ -273,13 +274,14 @@ class ParquetSource final : public RowSource {
                       const Value& value) const {
     if (is_null(value)) return append_null_value(output, column);
     if (file_type == column.type ||
-        (file_type.id == TypeId::kReal && column.type.id == TypeId::kDouble)) {
+        (file_type.id == TypeId::kReal && get_scalar_id(column.type) == TypeId::kDouble)) {
       output.append_value(value);
       return {};
     }
     if (const auto text = format_exact_float(file_type, value, column.type))
       return append_text_value(output, column.type, *text, options_.value_options);
-    if (column.type.id == TypeId::kBytea && std::get<std::string>(value).contains('\\')) {
+    if (get_scalar_id(column.type) == TypeId::kBytea &&
+        std::get<std::string>(value).contains('\\')) {
       return make_error(ErrorCode::kDataException,
                         "a backslash in a string may be a byte or an escape of type bytea; write "
                         "the column as binary");

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/assertion.h"
+#include "transfer/value_conversion.h"
 
 namespace fenceline::transfer {
 namespace {
@@ -37,8 +38,10 @@ std::string_view SpreadsheetFormatter::format_record(std::string_view record) {
     const CsvField& field = fields_[index];
     if (index > 0) output_ += ',';
     const bool is_null = field.text.empty() && !field.is_quoted;
+    const TypeId id = columns_[index].type.id;
     // A negative number stays a number, but a spreadsheet would evaluate -Infinity.
-    const bool is_text = is_header || is_text_type(columns_[index].type.id) || field.is_quoted ||
+    const bool is_text = is_header || is_text_type(id) || id == TypeId::kBpchar ||
+                         id == TypeId::kEnum || id == TypeId::kInterval || field.is_quoted ||
                          (field.text.starts_with('-') && !absl::ascii_isdigit(field.text[1]));
     if (is_text && !is_null) {
       append_quoted_text(field.text, output_);

@@ -14,6 +14,7 @@
 
 #include "common/byte_order.h"
 #include "schema/binary_format.h"
+#include "schema/table_definition.h"
 #include "transfer/termination_guard.h"
 
 namespace fenceline::transfer {
@@ -59,14 +60,28 @@ Result<QueryResult> run_query(PGconn* connection, const char* sql, const std::st
                       PQexecParams(connection, sql, 1, nullptr, &value, nullptr, nullptr, 0));
 }
 
-Result<TableColumn> make_column(std::string name, Oid type_oid, int type_modifier) {
-  const std::optional<DataType> type = find_type_by_oid(type_oid).transform(
-      [&](DataType base) { return apply_type_modifier(base, type_modifier); });
-  if (!type || !is_column_type(*type)) {
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      "column \"{}\" has the unsupported type OID {}", name, type_oid);
+/// Returns the base type of a domain.
+Result<DataType> fetch_type(PGconn* connection, Oid oid, int modifier) {
+  if (const std::optional<DataType> type = find_type_by_oid(oid))
+    return apply_type_modifier(*type, modifier);
+  const char* sql =
+      "SELECT typbasetype, typtypmod, typelem, typname, enumlabel FROM pg_catalog.pg_type t LEFT "
+      "JOIN "
+      "pg_catalog.pg_enum ON enumtypid = t.oid WHERE t.oid = $1 AND (typtype IN ('d', 'e') OR "
+      "typelem <> 0) ORDER BY enumsortorder";
+  ASSIGN_OR_RETURN(const QueryResult result, run_query(connection, sql, std::to_string(oid)));
+  if (PQntuples(result.get()) == 0) return DataType();
+  const auto get_number = [&](int index) { return std::stoi(PQgetvalue(result.get(), 0, index)); };
+  if (get_number(0) != 0) return fetch_type(connection, get_number(0), get_number(1));
+  if (get_number(2) != 0) {
+    ASSIGN_OR_RETURN(DataType type, fetch_type(connection, get_number(2), -1));
+    type.is_array = true;
+    return type;
   }
-  return TableColumn{std::move(name), *type};
+  UserType type{oid, {"", PQgetvalue(result.get(), 0, 3)}};
+  for (int row = 0; row < PQntuples(result.get()); ++row)
+    type.labels.emplace_back(PQgetvalue(result.get(), row, 4));
+  return DataType{.id = TypeId::kEnum, .enum_type = intern_user_type(std::move(type))};
 }
 
 /// Appends the row of a binary COPY that `message` holds, unless it is the trailer.
@@ -201,16 +216,21 @@ Status SqlClient::create_staging_table(const std::string& quoted_name,
 Result<std::vector<TableColumn>> SqlClient::describe_table(const std::string& quoted_name) {
   const char* sql =
       "SELECT attname, atttypid, atttypmod, attnotnull FROM pg_catalog.pg_attribute "
-      "WHERE attrelid = $1::text::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
+      "WHERE attrelid = $1::text::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = "
+      "'' ORDER BY attnum";
   ASSIGN_OR_RETURN(const QueryResult result, run_query(connection_.get(), sql, quoted_name));
   std::vector<TableColumn> columns;
   for (int row = 0; row < PQntuples(result.get()); ++row) {
     const auto get_field = [&](int index) {
       return std::string(PQgetvalue(result.get(), row, index));
     };
-    ASSIGN_OR_RETURN(columns.emplace_back(),
-                     make_column(get_field(0), std::stoi(get_field(1)), std::stoi(get_field(2))));
-    columns.back().is_nullable = get_field(3) == "f";
+    ASSIGN_OR_RETURN(const DataType type, fetch_type(connection_.get(), std::stoi(get_field(1)),
+                                                     std::stoi(get_field(2))));
+    if (!is_column_type(type))
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "column \"{}\" has the unsupported type OID {}", get_field(0),
+                        get_field(1));
+    columns.push_back({get_field(0), type, get_field(3) == "f"});
   }
   return columns;
 }

@@ -33,7 +33,9 @@ bool may_have_time_or_offset(std::string_view text) {
 
 bool is_datetime_type(TypeId id) { return id == kDate || id == kTimestamp || id == kTimestampTz; }
 
-bool is_string_type(TypeId id) { return is_text_type(id) || id == kBytea; }
+bool is_string_type(TypeId id) {
+  return is_text_type(id) || id == kBpchar || id == kEnum || id == kBytea;
+}
 
 Status append_null_value(ColumnVector& output, const TableColumn& column) {
   if (!column.is_nullable)
@@ -51,19 +53,22 @@ std::unexpected<Error> make_ambiguous_null_error(std::string_view text) {
 
 Status append_text_value(ColumnVector& output, const DataType& type, std::string_view text,
                          const FormatOptions& options) {
-  if (is_integer_type(type.id)) {
+  if (is_integer_type(get_scalar_id(type))) {
     const std::size_t end = text.find_last_not_of('0');
     if (end != std::string_view::npos && text[end] == '.') text = text.substr(0, end);
   }
-  if (is_datetime_type(type.id) && has_fraction_of_microsecond(text)) {
+  if ((is_datetime_type(get_scalar_id(type)) || type == DataType{kTime}) &&
+      has_fraction_of_microsecond(text)) {
     return make_error(ErrorCode::kDatetimeFieldOverflow,
                       "type {} would discard the fraction of a microsecond of {:?}", type, text);
   }
   RETURN_IF_ERROR(append_parsed_text(output, type, text, options));
-  if ((type.id != kDate && type.id != kTimestamp) || !may_have_time_or_offset(text)) return {};
+  if ((get_scalar_id(type) != kDate && get_scalar_id(type) != kTimestamp) ||
+      !may_have_time_or_offset(text))
+    return {};
 
   const Int128 local_time =
-      Int128{output.integers.back()} * (type.id == kDate ? kMicrosecondsPerDay : 1);
+      Int128{output.integers.back()} * (get_scalar_id(type) == kDate ? kMicrosecondsPerDay : 1);
   ASSIGN_OR_RETURN(const std::int64_t written_time, parse_datetime(kTimestamp, text, options));
   const auto check_instant = [&](const absl::TimeZone& time_zone) -> Status {
     ASSIGN_OR_RETURN(const std::int64_t instant, parse_datetime(kTimestampTz, text, {time_zone}));
@@ -72,7 +77,7 @@ Status append_text_value(ColumnVector& output, const DataType& type, std::string
       return {};
     return make_error(ErrorCode::kInvalidDatetimeFormat,
                       "type {} would discard the {}UTC offset of {:?}", type,
-                      type.id == kDate ? "time of day or " : "", text);
+                      get_scalar_id(type) == kDate ? "time of day or " : "", text);
   };
   if (options.time_zone != absl::UTCTimeZone()) RETURN_IF_ERROR(check_instant(options.time_zone));
   return check_instant(absl::UTCTimeZone());
@@ -83,11 +88,11 @@ bool is_valid_in_any_notation(const DataType& type, std::string_view text) {
     ColumnVector values(type.get_physical_type());
     return normalized && append_text_value(values, type, *normalized, {});
   };
-  if (is_number_type(type.id)) {
+  if (is_number_type(get_scalar_id(type))) {
     return is_valid(normalize_number(text, DecimalSeparator::kPoint)) ||
            is_valid(normalize_number(text, DecimalSeparator::kComma));
   }
-  if (is_datetime_type(type.id)) {
+  if (is_datetime_type(get_scalar_id(type))) {
     return is_valid(normalize_date(text, DateOrder::kDayFirst)) ||
            is_valid(normalize_date(text, DateOrder::kMonthFirst));
   }

@@ -7,6 +7,11 @@
 
 namespace fenceline::transfer {
 
+/// Returns kUnknown for an array, whose text no rule for its element type applies to.
+inline TypeId get_scalar_id(const DataType& type) {
+  return type.is_array ? TypeId::kUnknown : type.id;
+}
+
 bool is_datetime_type(TypeId id);
 /// Text or `bytea`: whitespace is part of a value, and a value can be empty.
 bool is_string_type(TypeId id);

@@ -42,6 +42,13 @@ def test_duckdb_reads_every_type(cluster, tmp_path):
         ("timestamp", "'2026-01-31 01:02:03.5'", "TIMESTAMP", "2026-01-31 01:02:03.5"),
         ("uuid", f"'{'0f' * 16}'", "UUID", "0f0f0f0f-0f0f-0f0f-0f0f-0f0f0f0f0f0f"),
         ("bytea", r"'\x00ff'", "BLOB", r"\x00\xFF"),
+        ("char(2)", "'a'", "VARCHAR", "a "),
+        ("numeric", "1.50", "VARCHAR", "1.50"),
+        ("time", "'01:02:03.5'", "TIME", "01:02:03.5"),
+        ("interval", "'65 months'", "BLOB", r"\x00" * 15 + "A"),
+        ("jsonb", "'[1,2]'", "JSON", "[1, 2]"),
+        ("inet", "'0::1'", "VARCHAR", "::1"),
+        ("integer[]", "ARRAY[1, 2]", "VARCHAR", "{1,2}"),
     ]
     types, values, expected_types, expected_values = zip(*columns, strict=True)
     old_keys = cluster.store.list_keys().keys()

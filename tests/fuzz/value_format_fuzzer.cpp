@@ -14,7 +14,8 @@ std::vector<DataType> list_types() {
   std::vector<DataType> types{{TypeId::kNumeric, 9, 2},
                               {TypeId::kNumeric, 18, 18},
                               {TypeId::kNumeric, 38, 10},
-                              {.id = TypeId::kVarchar, .max_length = 3}};
+                              {.id = TypeId::kVarchar, .max_length = 3},
+                              {.id = TypeId::kBpchar, .max_length = 3}};
   for (const TypeDescription& description : get_type_descriptions()) {
     const DataType type{description.id};
     if (is_catalog_type(type)) continue;

@@ -5,14 +5,16 @@
 
 namespace fenceline {
 
-/// Draws from every type that a column can have.
+/// Draws column types of every stored form.
 inline DataType draw_column_type() {
   using enum TypeId;
   return *rc::gen::element<DataType>(
       DataType{kBoolean}, DataType{kSmallint}, DataType{kInteger}, DataType{kBigint},
       DataType{kNumeric, 18, 4}, DataType{kNumeric, 38, 10}, DataType{kReal}, DataType{kDouble},
       DataType{kText}, DataType{.id = kVarchar, .max_length = 200}, DataType{kBytea},
-      DataType{kUuid}, DataType{kDate}, DataType{kTimestamp}, DataType{kTimestampTz});
+      DataType{kUuid}, DataType{kDate}, DataType{kTimestamp}, DataType{kTimestampTz},
+      DataType{kTime}, DataType{kInterval}, DataType{kNumeric}, DataType{kJsonb},
+      DataType{.id = kBigint, .is_array = true});
 }
 
 /// Returns NULL or a value that fits the stored form of `type`. It is never NaN.

@@ -12,11 +12,14 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxMessageSize = 300;
+/// Four times the limit of a row's input.
+constexpr std::size_t kMaxParsedSize = std::size_t{256} << 20;
 
 class ChunkParser {
  public:
   explicit ChunkParser(const CopyFormat& format) : format_(format) {
     for (const CopyColumn& column : format.columns) {
+      if (!has_physical_order(column.type)) expanding_indexes_.push_back(result_.columns.size());
       result_.columns.emplace_back(column.type.get_physical_type());
     }
   }
@@ -43,10 +46,20 @@ class ChunkParser {
     }
     for (; !reader.is_at_end() && !reader.is_at_end_marker(); is_header = false) {
       RETURN_IF_ERROR(is_header ? parse_header(reader) : parse_line(reader));
+      if (!expanding_indexes_.empty()) RETURN_IF_ERROR(check_parsed_size());
       result_.line_count = reader.get_line_count();
     }
     result_.is_end_of_data = !reader.is_at_end();
     return {};
+  }
+
+  Status check_parsed_size() const {
+    std::size_t size = 0;
+    for (const std::size_t index : expanding_indexes_) size += result_.columns[index].bytes.size();
+    if (size <= kMaxParsedSize) return {};
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "the values of adjacent rows expand to more than {} MiB",
+                      kMaxParsedSize >> 20);
   }
 
   Status parse_header(FieldReader& reader) const {
@@ -144,6 +157,7 @@ class ChunkParser {
         RETURN_IF_ERROR(parse_binary_field(input, index));
       }
       failed_column_ = {};
+      if (!expanding_indexes_.empty()) RETURN_IF_ERROR(check_parsed_size());
     }
     return {};
   }
@@ -171,6 +185,8 @@ class ChunkParser {
 
   const CopyFormat& format_;
   ParsedChunk result_;
+  /// The columns whose values can be far longer than their input, as 1e131000 is.
+  std::vector<std::size_t> expanding_indexes_;
   std::string_view failed_column_;
 };
 

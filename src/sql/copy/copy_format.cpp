@@ -159,12 +159,16 @@ Result<std::vector<std::size_t>> resolve_copy_columns(const CopyStatement& state
       return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once",
                         name);
     }
+    if (table.columns[*index].is_generated())
+      return make_error(ErrorCode::kInvalidColumnReference,
+                        "generated column \"{}\" cannot be used in COPY", name);
     indexes.push_back(*index);
   }
-  if (indexes.empty()) {
-    indexes.resize(table.columns.size());
-    std::ranges::iota(indexes, 0);
+  for (std::size_t index = 0; statement.columns.empty() && index < table.columns.size(); ++index) {
+    if (!table.columns[index].is_generated()) indexes.push_back(index);
   }
+  if (indexes.empty())
+    return make_error(ErrorCode::kFeatureNotSupported, "COPY without columns is not supported");
   return indexes;
 }
 

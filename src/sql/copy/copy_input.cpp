@@ -27,6 +27,15 @@ constexpr std::size_t kMaxDefaultsSize = std::size_t{16} << 20;
 /// For a volatile default whose type has no fixed size.
 constexpr std::size_t kExpectedVolatileSize = 1024;
 
+/// The padding of char(n) makes rows longer than their input.
+std::size_t choose_chunk_size(std::span<const ResultColumn> columns) {
+  constexpr std::size_t kUsualRowSize = 64;
+  std::size_t padding_size = 0;
+  for (const ResultColumn& column : columns)
+    padding_size += column.type.id == TypeId::kBpchar ? column.type.max_length : 0;
+  return std::max(kChunkSize / (1 + padding_size / kUsualRowSize), kUsualRowSize);
+}
+
 /// Evaluates the default of an integer `column`, which is nextval() of `sequence_name`.
 Task<Result<ColumnVector>> generate_column(const StatementContext& context,
                                            const ColumnDefinition& column,
@@ -70,7 +79,8 @@ Task<Status> CopyInput::start(const CopyStatement& statement, std::string_view p
     }
   }
   format_ = std::make_shared<const CopyFormat>(std::move(format));
-  splitter_.emplace(*format_, kChunkSize);
+  chunk_size_ = choose_chunk_size(columns);
+  splitter_.emplace(*format_, chunk_size_);
   CO_RETURN_IF_ERROR(co_await check_defaults(table.entry.name));
   CO_RETURN_IF_ERROR(co_await evaluate_defaults());
   changes_ = std::make_unique<RowChanges>(*context_.transaction, std::move(table), false);
@@ -91,11 +101,16 @@ Result<std::vector<ResultColumn>> CopyInput::select_columns(const CopyStatement&
 
 Task<Status> CopyInput::check_defaults(const QualifiedName& table) const {
   std::vector<std::string_view> values;
+  bool needs_check = false;
   for (const auto& [column, source] : std::views::zip(definition_->columns, sources_)) {
     const bool has_literal = column.default_expression.find_first_of("'$") != std::string::npos;
-    values.emplace_back(has_literal && !source.field_index ? "DEFAULT" : "NULL");
+    const bool is_checked = has_literal && !source.field_index;
+    needs_check |= is_checked;
+    values.emplace_back(
+        is_checked || column.is_generated() || column.identity != IdentityKind::kNone ? "DEFAULT"
+                                                                                      : "NULL");
   }
-  if (!std::ranges::contains(values, "DEFAULT")) co_return Status();
+  if (!needs_check) co_return Status();
   const std::string sql =
       fmt::format("INSERT INTO {}.{} VALUES ({})", quote_identifier(table.schema),
                   quote_identifier(table.name), fmt::join(values, ", "));
@@ -125,7 +140,7 @@ Task<Status> CopyInput::evaluate_defaults() {
 Task<Status> CopyInput::write_data(std::string_view data) {
   // Slicing bounds the size of a chunk, whatever the size of the client's messages.
   while (!data.empty()) {
-    const std::string_view slice = data.substr(0, kChunkSize);
+    const std::string_view slice = data.substr(0, chunk_size_);
     data.remove_prefix(slice.size());
     CO_ASSIGN_OR_RETURN(std::optional<std::string> chunk, splitter_->append_data(slice));
     CO_RETURN_IF_ERROR(splitter_memory_.resize(splitter_->get_memory_size()));
@@ -210,7 +225,17 @@ Task<Result<RowBatch>> CopyInput::complete_rows(ParsedChunk& chunk, std::size_t 
                                       column.default_expression, column.type, row_count, context_));
     }
   }
-  co_return make_row_batch(std::move(columns));
+  RowBatch rows = make_row_batch(std::move(columns));
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    const ColumnDefinition& column = definition_->columns[index];
+    if (!column.is_generated()) continue;
+    const std::string expression = format_generation(*definition_, column);
+    CO_ASSIGN_OR_RETURN(
+        ColumnVector values,
+        co_await planner_.compute_column(expression, column.type, definition_, rows, context_));
+    rows.columns[index] = std::make_shared<const ColumnVector>(std::move(values));
+  }
+  co_return rows;
 }
 
 Error CopyInput::locate_error(ChunkError error) const {

@@ -70,6 +70,7 @@ class CopyInput {
   /// The bytes of text that the constant defaults add to one row.
   std::size_t row_defaults_size_ = 0;
   std::shared_ptr<const CopyFormat> format_;
+  std::size_t chunk_size_ = 0;
   std::optional<ChunkSplitter> splitter_;
   std::unique_ptr<RowChanges> changes_;
   MemoryReservation splitter_memory_{"COPY input"};

@@ -71,8 +71,7 @@ Task<Status> drop_schema_tables(Environment& environment, const std::string& sch
     std::set<TableId> relations;
     for (const TableName& name : names) {
       CO_ASSIGN_OR_RETURN(const auto relation,
-                          co_await environment.lock_owned_relation(
-                              name, RelationKinds::kTableViewOrSequence, true));
+                          co_await lock_relation(environment.context, name, kOwnership));
       if (relation) relations.insert(relation->entry.id);
     }
     CO_RETURN_IF_ERROR(co_await drop_relations(environment, relations, true));
@@ -215,7 +214,9 @@ Task<Status> change_table_privileges(Environment& environment, const ChangePrivi
   for (const std::string& schema : statement.schemas)
     CO_RETURN_IF_ERROR(co_await lock_schema_tables(environment.context, schema, tables));
   std::erase_if(tables, [&](const auto& table) {
-    return table.second.version->definition->sequence.has_value() != statement.is_on_sequences;
+    const TableDefinition& relation = *table.second.version->definition;
+    return relation.user_type != nullptr ||
+           relation.sequence.has_value() != statement.is_on_sequences;
   });
   const RelationKinds kinds =
       statement.is_on_sequences ? RelationKinds::kSequence : RelationKinds::kTableViewOrSequence;

@@ -7,6 +7,7 @@
 #include "sql/ddl/ddl_execution.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/query/privileges.h"
+#include "sql/query/user_types.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -69,16 +70,22 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
                          editor.get_name().name);
   }
   const bool is_range = table.partition_method == PartitionMethod::kRange;
-  if (table.partition_method != action.method) {
+  const bool is_default = action.method == PartitionMethod::kNone;
+  if (!is_default && table.partition_method != action.method) {
     co_return make_error(ErrorCode::kInvalidTableDefinition,
                          "invalid bound specification for a {} partition",
                          is_range ? "range" : "list");
   }
   Partition partition{.name = action.name};
   const auto set_bounds = is_range ? set_range_bounds : set_list_bounds;
-  CO_RETURN_IF_ERROR(co_await set_bounds(environment, table, action.bounds, partition));
-  co_return skip_error(environment, editor.add_partition(partition), ErrorCode::kDuplicateTable,
-                       action.if_not_exists);
+  if (is_default) {
+    partition.bounds = {EncodedKey(kDefaultPartitionBound), EncodedKey(kDefaultPartitionBound)};
+  } else {
+    CO_RETURN_IF_ERROR(co_await set_bounds(environment, table, action.bounds, partition));
+  }
+  CO_RETURN_IF_ERROR(skip_error(environment, editor.add_partition(partition),
+                                ErrorCode::kDuplicateTable, action.if_not_exists));
+  co_return co_await editor.check_default_rows();
 }
 
 Task<Status> apply_action(Environment& environment, TableEditor& editor,
@@ -120,9 +127,17 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const A
         "adding column \"{}\" with a volatile DEFAULT to a table with rows is not supported",
         column.name);
   }
+  const bool is_generated = !action.column.generation_expressions.empty();
+  // Its NOT NULL constraint follows its values.
+  column.is_nullable |= is_generated;
+  if (is_new && !is_generated && editor.has_rows())
+    CO_RETURN_IF_ERROR(co_await check_initial_value(environment, column));
   CO_RETURN_IF_ERROR(skip_error(environment, editor.add_column(std::move(column)),
                                 ErrorCode::kDuplicateColumn, action.if_not_exists));
   if (!is_new) co_return Status();
+  if (is_generated)
+    CO_RETURN_IF_ERROR(co_await set_generation(environment, editor, action.column.name,
+                                               action.column.generation_expressions[0]));
   if (has_sequence) {
     const AddIdentity sequence{action.column.name, action.column.sequences[0]};
     CO_RETURN_IF_ERROR(co_await ddl::apply_action(environment, editor, sequence));
@@ -130,12 +145,6 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const A
   for (const Constraint& constraint : action.column.constraints)
     CO_RETURN_IF_ERROR(co_await ddl::apply_action(environment, editor, constraint));
   co_return Status();
-}
-
-Task<Status> apply_action(Environment& environment, TableEditor& editor, const DropColumn& action) {
-  CO_RETURN_IF_ERROR(skip_error(environment, editor.drop_column(action.name),
-                                ErrorCode::kUndefinedColumn, action.if_exists));
-  co_return co_await drop_unused_sequences(environment, editor, action.is_cascading);
 }
 
 Task<Status> apply_action(Environment&, TableEditor& editor, const RenameColumn& action) {
@@ -146,11 +155,86 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const SetColumnDefault& action) {
   CO_ASSIGN_OR_RETURN(ColumnDefinition* const column, editor.find_column(action.name));
   CO_RETURN_IF_ERROR(check_no_identity(*column));
-  column->default_expression.clear();
+  if (column->is_generated())
+    co_return make_error(ErrorCode::kSyntaxError, "column \"{}\" is a generated column",
+                         action.name);
+  column->default_expression = get_domain_default(*column);
   if (action.expression.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(std::tie(column->default_expression, std::ignore),
                       co_await evaluate_default(environment, action.expression, column->type));
+  if (column->default_expression.empty() && !get_domain_default(*column).empty())
+    column->default_expression = "NULL";
   co_return Status();
+}
+
+/// PostgreSQL applies the actions of one statement in these passes. kFixed is for those that it
+/// lacks or cannot combine with others.
+enum class Pass : std::uint8_t { kDrop, kSetType, kAddColumn, kAddConstraint, kSet, kFixed };
+
+template <typename... Actions>
+bool holds_any(const AlterAction& action) {
+  return (std::holds_alternative<Actions>(action) || ...);
+}
+
+Pass get_pass(const AlterAction* action) {
+  if (const auto* column_default = std::get_if<SetColumnDefault>(action))
+    return column_default->expression.empty() ? Pass::kDrop : Pass::kSet;
+  if (holds_any<DropColumn, DropNotNull, DropIdentity, DropExpression, DropConstraint>(*action))
+    return Pass::kDrop;
+  if (holds_any<SetColumnType>(*action)) return Pass::kSetType;
+  if (holds_any<AddColumn>(*action)) return Pass::kAddColumn;
+  if (holds_any<Constraint>(*action)) return Pass::kAddConstraint;
+  return holds_any<SetOwner, AddIdentity, AlterIdentity, ValidateConstraint>(*action)
+             ? Pass::kSet
+             : Pass::kFixed;
+}
+
+/// Returns `actions` in the order of their passes. None moves across one of kFixed, such as an
+/// exchange, which depends on the columns.
+std::vector<const AlterAction*> sort_actions(std::span<const AlterAction> actions) {
+  std::vector<const AlterAction*> sorted;
+  for (const AlterAction& action : actions) sorted.push_back(&action);
+  const auto can_reorder = [](const AlterAction* left, const AlterAction* right) {
+    return get_pass(left) != Pass::kFixed && get_pass(right) != Pass::kFixed;
+  };
+  for (const auto group : sorted | std::views::chunk_by(can_reorder))
+    std::ranges::stable_sort(group, {}, get_pass);
+  return sorted;
+}
+
+/// Checks that `action` of ALTER TABLE ONLY has left the table with the columns of its partitions.
+/// Rows enter only through the table, so the default of a partition would never apply.
+Status check_partition_columns(const AlterAction& action, const TableEditor& editor,
+                               const TableDefinition& partition) {
+  const auto is_same = [](const ColumnDefinition& left, const ColumnDefinition& right) {
+    return left.name == right.name && left.type == right.type &&
+           left.is_nullable == right.is_nullable;
+  };
+  const TableDefinition& table = editor.get_definition();
+  if (std::ranges::equal(table.columns, partition.columns, is_same) &&
+      table.checks == partition.checks)
+    return {};
+  // PostgreSQL accepts these drops, and its partitions keep the constraint.
+  return make_error(
+      holds_any<DropNotNull, DropConstraint>(action) ? ErrorCode::kFeatureNotSupported
+                                                     : ErrorCode::kInvalidTableDefinition,
+      "cannot change a column or a constraint of table \"{}\" without its partitions; omit ONLY",
+      editor.get_name().name);
+}
+
+}  // namespace
+
+Task<Status> apply_action(Environment& environment, TableEditor& editor, const DropColumn& action) {
+  if (const auto column = editor.find_column(action.name); column && action.is_cascading) {
+    const ColumnId id = (*column)->id;
+    for (const ColumnDefinition& other : auto(editor.get_definition().columns)) {
+      if (std::ranges::contains(other.generation_columns, id))
+        CO_RETURN_IF_ERROR(editor.drop_column(other.name));
+    }
+  }
+  CO_RETURN_IF_ERROR(skip_error(environment, editor.drop_column(action.name),
+                                ErrorCode::kUndefinedColumn, action.if_exists));
+  co_return co_await drop_unused_sequences(environment, editor, action.is_cascading);
 }
 
 Task<Status> apply_action(Environment& environment, TableEditor& editor,
@@ -180,60 +264,6 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const S
   }
   co_return co_await set_owner_with_sequences(environment, editor, owner);
 }
-
-/// PostgreSQL applies the actions of one statement in these passes. kFixed is for those that it
-/// lacks or cannot combine with others.
-enum class Pass : std::uint8_t { kDrop, kAddColumn, kAddConstraint, kSet, kFixed };
-
-template <typename... Actions>
-bool holds_any(const AlterAction& action) {
-  return (std::holds_alternative<Actions>(action) || ...);
-}
-
-Pass get_pass(const AlterAction* action) {
-  if (const auto* column_default = std::get_if<SetColumnDefault>(action))
-    return column_default->expression.empty() ? Pass::kDrop : Pass::kSet;
-  if (holds_any<DropColumn, DropNotNull, DropIdentity, DropConstraint>(*action)) return Pass::kDrop;
-  if (holds_any<AddColumn>(*action)) return Pass::kAddColumn;
-  if (holds_any<Constraint>(*action)) return Pass::kAddConstraint;
-  return holds_any<SetOwner, AddIdentity, AlterIdentity, ValidateConstraint>(*action)
-             ? Pass::kSet
-             : Pass::kFixed;
-}
-
-/// Returns `actions` in the order of their passes. None moves across one of kFixed, such as an
-/// exchange, which depends on the columns.
-std::vector<const AlterAction*> sort_actions(std::span<const AlterAction> actions) {
-  std::vector<const AlterAction*> sorted;
-  for (const AlterAction& action : actions) sorted.push_back(&action);
-  const auto can_reorder = [](const AlterAction* left, const AlterAction* right) {
-    return get_pass(left) != Pass::kFixed && get_pass(right) != Pass::kFixed;
-  };
-  for (const auto group : sorted | std::views::chunk_by(can_reorder))
-    std::ranges::stable_sort(group, {}, get_pass);
-  return sorted;
-}
-
-/// Checks that `action` of ALTER TABLE ONLY has left the table with the columns of its partitions.
-/// Rows enter only through the table, so the default of a partition would never apply.
-Status check_partition_columns(const AlterAction& action, const TableEditor& editor,
-                               const TableDefinition& partition) {
-  const auto is_same = [](const ColumnDefinition& left, const ColumnDefinition& right) {
-    return left.name == right.name && left.is_nullable == right.is_nullable;
-  };
-  const TableDefinition& table = editor.get_definition();
-  if (std::ranges::equal(table.columns, partition.columns, is_same) &&
-      table.checks == partition.checks)
-    return {};
-  // PostgreSQL accepts these drops, and its partitions keep the constraint.
-  return make_error(
-      holds_any<DropNotNull, DropConstraint>(action) ? ErrorCode::kFeatureNotSupported
-                                                     : ErrorCode::kInvalidTableDefinition,
-      "cannot change a column or a constraint of table \"{}\" without its partitions; omit ONLY",
-      editor.get_name().name);
-}
-
-}  // namespace
 
 Task<Status> add_partition(Environment& environment, TableEditor& editor,
                            const AddPartition& action) {

@@ -9,11 +9,11 @@ using namespace grammar;
 constexpr auto range_bound = parenthesized(expression[append(&AddPartition::bounds)]);
 
 constexpr auto partition_bounds =
-    (("for values"_k | unsupported("default", "a DEFAULT partition")) >>
-     (("from"_k[store(&AddPartition::method, PartitionMethod::kRange)] >> range_bound >> "to"_k >>
-       range_bound) |
-      ("in"_k[store(&AddPartition::method, PartitionMethod::kList)] >>
-       parenthesized(comma_separated(expression[append(&AddPartition::bounds)])))));
+    "default"_k | ("for values"_k >>
+                   (("from"_k[store(&AddPartition::method, PartitionMethod::kRange)] >>
+                     range_bound >> "to"_k >> range_bound) |
+                    ("in"_k[store(&AddPartition::method, PartitionMethod::kList)] >>
+                     parenthesized(comma_separated(expression[append(&AddPartition::bounds)])))));
 
 constexpr auto add_partition = build<AddPartition>(
     "add partition"_k >> flag("if not exists"_k, &AddPartition::if_not_exists) >>
@@ -64,7 +64,18 @@ constexpr auto rename_column =
 constexpr auto set_column_default = build<SetColumnDefault>(
     "alter"_k >> -"column"_k >> identifier[store(&SetColumnDefault::name)] >>
     ("drop default"_k | ("set default"_k >> expression[store(&SetColumnDefault::expression)]) |
-     unsupported("type|set data type|set statistics|set storage", "ALTER COLUMN ... {}")));
+     unsupported("set expression|set statistics|set storage", "ALTER COLUMN ... {}")));
+
+constexpr auto set_column_type = build<SetColumnType>(
+    "alter"_k >> -"column"_k >> identifier[store(&SetColumnType::name)] >> "type|set data type"_k >>
+    make_terminal(&TokenCursor::consume_type_syntax)[store(&SetColumnType::type)] >>
+    -unsupported("collate") >>
+    -("using"_k >>
+      make_terminal(&TokenCursor::consume_list_item)[store(&SetColumnType::expression)]));
+
+constexpr auto drop_expression =
+    build<DropExpression>("alter"_k >> -"column"_k >> identifier[store(&DropExpression::name)] >>
+                          "drop expression"_k >> flag("if exists"_k, &DropExpression::if_exists));
 
 constexpr auto drop_not_null = build<DropNotNull>(
     "alter"_k >> -"column"_k >> identifier[store(&DropNotNull::name)] >> "drop not null"_k);
@@ -108,8 +119,8 @@ constexpr auto set_owner =
 constexpr auto alter_action = choose<AlterAction>(
     add_partition, drop_partition, truncate_partition, exchange_partition, attach_partition,
     detach_partition, add_constraint, drop_constraint, validate_constraint, rename_constraint,
-    add_column, drop_column, rename_table, rename_column, set_column_default, drop_not_null,
-    add_identity, alter_identity, drop_identity, set_owner);
+    add_column, drop_column, rename_table, rename_column, set_column_default, set_column_type,
+    drop_expression, drop_not_null, add_identity, alter_identity, drop_identity, set_owner);
 
 constexpr auto unsupported_action = unsupported(
     "alter constraint|"

@@ -1,5 +1,8 @@
 #include "sql/ddl/ddl_execution.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/ddl/type_uses.h"
+#include "sql/dialect/check_constraints.h"
+#include "sql/query/user_types.h"
 
 namespace fenceline::ddl {
 
@@ -20,25 +23,43 @@ Task<Result<std::pair<std::string, Value>>> evaluate_default(const Environment& 
   co_return std::pair(std::move(expression), std::move(value));
 }
 
-Task<Result<ColumnDefinition>> make_column(const Environment& environment,
+Task<Result<ColumnDefinition>> make_column(Environment& environment,
                                            const ColumnSpecification& specification) {
   const bool is_not_null = std::ranges::contains(specification.constraints,
                                                  Constraint::Kind::kNotNull, &Constraint::kind) ||
                            !specification.sequences.empty();
-  if (specification.default_expressions.size() + specification.sequences.size() > 1 ||
+  if (specification.default_expressions.size() + specification.sequences.size() +
+              specification.generation_expressions.size() >
+          1 ||
       (is_not_null && specification.is_explicitly_nullable)) {
     co_return make_error(ErrorCode::kSyntaxError,
                          "conflicting DEFAULT or NULL declarations for column \"{}\"",
                          specification.name);
   }
-  ColumnDefinition column{
-      .name = specification.name, .type = specification.type, .is_nullable = !is_not_null};
-  if (!specification.default_expressions.empty()) {
-    CO_ASSIGN_OR_RETURN(
-        std::tie(column.default_expression, column.initial_value),
-        co_await evaluate_default(environment, specification.default_expressions[0], column.type));
+  ColumnDefinition column{.type = specification.resolved_type.value_or(DataType())};
+  if (!specification.resolved_type) {
+    CO_ASSIGN_OR_RETURN(column, co_await lock_column_type(environment, specification.type));
   }
+  column.name = specification.name;
+  column.is_nullable = !is_not_null;
+  const std::string expression = specification.default_expressions.empty()
+                                     ? get_domain_default(column)
+                                     : specification.default_expressions[0];
+  if (!expression.empty()) {
+    CO_ASSIGN_OR_RETURN(std::tie(column.default_expression, column.initial_value),
+                        co_await evaluate_default(environment, expression, column.type));
+  }
+  if (column.default_expression.empty() && !get_domain_default(column).empty())
+    column.default_expression = "NULL";
   co_return column;
+}
+
+Task<Status> check_initial_value(const Environment& environment, const ColumnDefinition& column) {
+  if (column.domain == nullptr) co_return Status();
+  const std::vector<Value> row{column.initial_value};
+  const RowBatch rows = make_row_batch({&column.type, 1}, {&row, 1});
+  const auto table = std::make_shared<const TableDefinition>(define_domain_table(*column.domain));
+  co_return co_await check_new_rows(environment.context, "", table, rows);
 }
 
 }  // namespace fenceline::ddl

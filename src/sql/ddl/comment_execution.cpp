@@ -1,5 +1,6 @@
 #include "common/database_name.h"
 #include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/type_uses.h"
 #include "sql/query/table_constraints.h"
 
 namespace fenceline::ddl {
@@ -53,7 +54,9 @@ Task<Status> execute(Environment& environment, const SetComment& statement) {
   if (statement.kind == kIndex) kinds = RelationKinds::kIndex;
   if (statement.kind == kView) kinds = RelationKinds::kView;
   if (statement.kind == kColumn) kinds = RelationKinds::kTableOrView;
-  CO_ASSIGN_OR_RETURN(const auto relation, co_await environment.lock_owned_relation(name, kinds));
+  auto locking = statement.kind == kType ? lock_owned_type(environment, name)
+                                         : environment.lock_owned_relation(name, kinds);
+  CO_ASSIGN_OR_RETURN(const auto relation, co_await std::move(locking));
   TableEditor editor(environment.get_transaction(), *relation);
   CO_ASSIGN_OR_RETURN(std::string* const comment, find_target(editor, statement));
   *comment = statement.text;

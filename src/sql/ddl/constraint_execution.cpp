@@ -5,8 +5,6 @@
 namespace fenceline::ddl {
 namespace {
 
-constexpr std::size_t kMaxCheckCount = 256;
-
 Result<TableConstraint> find_constraint(const TableEditor& editor, std::string_view name) {
   return fenceline::find_constraint(editor.get_name().name, editor.get_definition(), name);
 }

@@ -41,7 +41,7 @@ constexpr auto table_constraint =
                        unsupported("foreign key|exclude using", "a {} constraint")) >>
                       *(constraint_option | "not valid"_k[store(&Constraint::is_not_valid, true)]));
 
-constexpr auto make_serial_type(auto names, TypeId type) {
+constexpr auto make_serial_type(auto names, const char* type) {
   return names[([type](auto& context) {
            x3::_val(context).type = {type};
            x3::_val(context).sequences.emplace_back();
@@ -49,21 +49,28 @@ constexpr auto make_serial_type(auto names, TypeId type) {
          -unsupported("[|array", "an array of serial");
 }
 
-constexpr auto column_type = make_serial_type("smallserial|serial2"_k, TypeId::kSmallint) |
-                             make_serial_type("serial|serial4"_k, TypeId::kInteger) |
-                             make_serial_type("bigserial|serial8"_k, TypeId::kBigint) |
-                             data_type[store(&ColumnSpecification::type)];
+constexpr auto column_type =
+    make_serial_type("smallserial|serial2"_k, "int2") |
+    make_serial_type("serial|serial4"_k, "int4") | make_serial_type("bigserial|serial8"_k, "int8") |
+    make_terminal(&TokenCursor::consume_type_syntax)[store(&ColumnSpecification::type)];
 
-constexpr auto column_specification = build<ColumnSpecification>(
-    identifier[store(&ColumnSpecification::name)] >> column_type >>
+constexpr auto generation_clause = "generated always as ("_k >>
+                                   query[append(&ColumnSpecification::generation_expressions)] >>
+                                   (") stored"_k | unsupported(")", "a virtual generated column"));
+
+constexpr auto column_properties =
+    column_type >>
     *(column_constraint[append_column_constraint] |
       (constraint_name >>
        ("null"_k[store(&ColumnSpecification::is_explicitly_nullable, true)] |
         ("default"_k >> expression[append(&ColumnSpecification::default_expressions)]) |
 
-        unsupported("references", "a FOREIGN KEY constraint") |
+        unsupported("references", "a FOREIGN KEY constraint") | generation_clause |
         make_terminal(consume_identity)[append(&ColumnSpecification::sequences)] |
-        unsupported("collate|compression|storage")))));
+        unsupported("collate|compression|storage"))));
+
+constexpr auto column_specification =
+    build<ColumnSpecification>(identifier[store(&ColumnSpecification::name)] >> column_properties);
 
 constexpr auto make_like_option(auto keyword, bool is_included) {
   const auto store_defaults = store(&LikeClause::includes_defaults, is_included);
@@ -71,11 +78,13 @@ constexpr auto make_like_option(auto keyword, bool is_included) {
   const auto store_identity = store(&LikeClause::includes_identity, is_included);
   const auto store_constraints = store(&LikeClause::includes_constraints, is_included);
   const auto store_comments = store(&LikeClause::includes_comments, is_included);
+  const auto store_generated = store(&LikeClause::includes_generated, is_included);
   return keyword >> ("all"_k[store_defaults][store_indexes][store_identity][store_constraints]
-                            [store_comments] |
-                     "constraints"_k[store_constraints] | "comments"_k[store_comments] |
-                     "identity"_k[store_identity] | "defaults"_k[store_defaults] |
-                     "indexes"_k[store_indexes] | "compression|generated|statistics|storage"_k);
+                            [store_comments][store_generated] |
+                     "generated"_k[store_generated] | "constraints"_k[store_constraints] |
+                     "comments"_k[store_comments] | "identity"_k[store_identity] |
+                     "defaults"_k[store_defaults] | "indexes"_k[store_indexes] |
+                     "compression|statistics|storage"_k);
 }
 
 constexpr auto like_clause = build<LikeClause>(
@@ -105,6 +114,10 @@ constexpr auto create_table = build<CreateTable>(
 
 std::optional<ColumnSpecification> consume_column_specification(TokenCursor& cursor) {
   return column_specification.consume(cursor);
+}
+
+std::optional<ColumnSpecification> consume_column_properties(TokenCursor& cursor) {
+  return run_parser<ColumnSpecification>(column_properties, cursor);
 }
 
 std::optional<CreateTable> consume_create_table(TokenCursor& cursor) {

@@ -30,7 +30,7 @@ Task<Result<std::optional<TableState>>> Environment::lock_owned_relation(const T
   if (parent) co_return make_partition_change_error(parent->name);
   CO_ASSIGN_OR_RETURN(std::optional<TableState> relation,
                       co_await lock_relation(context, name, kOwnership));
-  if (!relation) {
+  if (!relation || relation->version->definition->user_type != nullptr) {
     CO_RETURN_IF_ERROR(skip_if(if_exists, make_undefined_table_error(name)));
     co_return std::nullopt;
   }

@@ -11,6 +11,9 @@
 
 namespace fenceline::ddl {
 
+/// Of a table or a domain.
+inline constexpr std::size_t kMaxCheckCount = 256;
+
 struct UnfinishedIndex {
   TableId table;
   std::string name;
@@ -53,6 +56,8 @@ struct Environment {
   bool is_in_block = false;
   /// Set if the caller must commit without waiting for the client.
   bool must_commit = false;
+  /// The columns whose type the statement has changed so far.
+  std::set<ColumnId> retyped_columns;
 };
 
 /// Applies `statement` to the transaction, which must be rolled back after an error.
@@ -62,8 +67,26 @@ Task<Status> execute_statement(Environment& environment, const Statement& statem
 /// Returns the SQL text to store for the DEFAULT `expression` of a column of `type`, and its value.
 Task<Result<std::pair<std::string, Value>>> evaluate_default(const Environment& environment,
                                                              std::string expression, DataType type);
-Task<Result<ColumnDefinition>> make_column(const Environment& environment,
+/// The caller adds the sequence, the generation expression and the constraints.
+Task<Result<ColumnDefinition>> make_column(Environment& environment,
                                            const ColumnSpecification& specification);
+/// Checks the value that existing rows get for `column` against its domain.
+Task<Status> check_initial_value(const Environment& environment, const ColumnDefinition& column);
+
+// column_changes.cpp
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const SetColumnType& action);
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const DropExpression& action);
+/// Makes a column a stored generated one, and computes it for all rows.
+Task<Status> set_generation(Environment& environment, TableEditor& editor,
+                            const std::string& column_name, const std::string& expression);
+
+// type_execution.cpp
+Task<Status> execute(Environment& environment, const CreateEnum& statement);
+Task<Status> execute(Environment& environment, const CreateDomain& statement);
+Task<Status> execute(Environment& environment, const AlterType& statement);
+Task<Status> execute(Environment& environment, const DropType& statement);
 
 // table_execution.cpp
 Task<Status> execute(Environment& environment, const CreateTable& statement);
@@ -158,6 +181,9 @@ Task<Status> restart_owned_sequences(Environment& environment, const TableEditor
 
 // alter_table_execution.cpp
 Task<Status> execute(Environment& environment, const AlterTable& statement);
+Task<Status> apply_action(Environment& environment, TableEditor& editor, const DropColumn& action);
+Task<Status> apply_action(Environment& environment, TableEditor& editor, const RenameTable& action);
+Task<Status> apply_action(Environment& environment, TableEditor& editor, const SetOwner& action);
 
 // history_execution.cpp
 Task<Status> execute(Environment& environment, const RestoreTable& statement);

@@ -9,6 +9,10 @@
 namespace fenceline::ddl {
 
 std::optional<ColumnSpecification> consume_column_specification(TokenCursor& cursor);
+/// The same without the column's name.
+std::optional<ColumnSpecification> consume_column_properties(TokenCursor& cursor);
+/// A statement about an enum type or a domain.
+std::optional<Statement> consume_type_statement(TokenCursor& cursor);
 std::optional<CreateTable> consume_create_table(TokenCursor& cursor);
 std::optional<AlterTable> consume_alter_table(TokenCursor& cursor);
 std::optional<CreatePartition> consume_create_partition(TokenCursor& cursor);

@@ -35,8 +35,8 @@ constexpr auto index_column = -unsupported("(", "an index on an expression") >>
                               identifier[append(&CreateIndex::columns)] >>
                               -(unsupported("(", "an index on an expression") |
                                 unsupported("collate")) >>
-                              -"text_pattern_ops|varchar_pattern_ops"_k >> -"asc|desc"_k >>
-                              -"nulls first|nulls last"_k;
+                              -"text_pattern_ops|varchar_pattern_ops|bpchar_pattern_ops"_k >>
+                              -"asc|desc"_k >> -"nulls first|nulls last"_k;
 
 constexpr auto create_index = build<CreateIndex>(
     ("create index"_k | ("create unique index"_k[store(&CreateIndex::is_unique, true)] >>
@@ -85,6 +85,7 @@ constexpr auto set_comment = build<SetComment>(
      make_comment_kind("index"_k, SetComment::Kind::kIndex) |
      make_comment_kind("column"_k, SetComment::Kind::kColumn) |
      make_comment_kind("schema"_k, SetComment::Kind::kSchema) |
+     make_comment_kind("type|domain"_k, SetComment::Kind::kType) |
      (make_comment_kind("constraint"_k, SetComment::Kind::kConstraint) >>
       identifier[store(&SetComment::constraint)] >> "on"_k) |
      unsupported(kUnsupportedObjects, "COMMENT ON {}") | unsupported("role", "COMMENT ON {}")) >>
@@ -96,7 +97,7 @@ constexpr auto supported_statement = choose<Statement>(
     make_terminal(consume_view_statement), make_terminal(consume_create_table), drop_table,
     truncate_table, create_index, drop_index, rename_index, attach_index,
     make_terminal(consume_create_partition), set_comment, make_terminal(consume_sequence_statement),
-    make_terminal(consume_access_statement));
+    make_terminal(consume_type_statement), make_terminal(consume_access_statement));
 
 constexpr auto statement =
     build<Statement>(supported_statement[store_node] |
@@ -135,6 +136,10 @@ std::string_view get_command_tag(const Statement& statement) {
                    : alter.is_sequence ? "ALTER SEQUENCE"
                                        : "ALTER TABLE";
           },
+          [](const CreateEnum&) { return "CREATE TYPE"; },
+          [](const CreateDomain&) { return "CREATE DOMAIN"; },
+          [](const AlterType& alter) { return alter.is_domain ? "ALTER DOMAIN" : "ALTER TYPE"; },
+          [](const DropType& drop) { return drop.is_domain ? "DROP DOMAIN" : "DROP TYPE"; },
           [](const CreateSequence&) { return "CREATE SEQUENCE"; },
           [](const AlterSequence&) { return "ALTER SEQUENCE"; },
           [](const RenameIndex&) { return "ALTER INDEX"; },

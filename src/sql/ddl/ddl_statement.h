@@ -12,6 +12,7 @@
 #include "schema/table_definition.h"
 #include "sql/query/lexer.h"
 #include "sql/query/table_name.h"
+#include "sql/query/type_syntax.h"
 
 /// The syntax trees of the statements that change definitions. An expression is its SQL text.
 namespace fenceline::ddl {
@@ -60,9 +61,12 @@ struct Constraint {
 
 struct ColumnSpecification {
   std::string name;
-  DataType type;
+  TypeSyntax type;
+  /// If set, replaces `type`.
+  std::optional<DataType> resolved_type;
   bool is_explicitly_nullable = false;
   std::vector<std::string> default_expressions;
+  std::vector<std::string> generation_expressions;
   /// One for a serial type, and one for each GENERATED clause.
   std::vector<IdentitySpecification> sequences;
   /// Each has this column as its `columns`.
@@ -76,6 +80,7 @@ struct LikeClause {
   bool includes_identity = false;
   bool includes_constraints = false;
   bool includes_comments = false;
+  bool includes_generated = false;
 };
 
 using TableElement = std::variant<ColumnSpecification, Constraint, LikeClause>;
@@ -169,6 +174,18 @@ struct SetColumnDefault {
   std::string expression;
 };
 
+struct SetColumnType {
+  std::string name;
+  TypeSyntax type;
+  /// That of USING, or empty.
+  std::string expression;
+};
+
+struct DropExpression {
+  std::string name;
+  bool if_exists = false;
+};
+
 struct DropNotNull {
   std::string name;
 };
@@ -215,6 +232,7 @@ struct SetOwner {
 struct AddPartition {
   std::string name;
   bool if_not_exists = false;
+  /// kNone for DEFAULT.
   PartitionMethod method = PartitionMethod::kNone;
   /// The values of a list, or the lower and the upper bound of a range.
   std::vector<std::string> bounds;
@@ -259,10 +277,11 @@ struct ExchangePartition {
 };
 
 using AlterAction =
-    std::variant<AddColumn, DropColumn, RenameColumn, SetColumnDefault, DropNotNull, Constraint,
-                 DropConstraint, ValidateConstraint, RenameConstraint, AddIdentity, AlterIdentity,
-                 DropIdentity, RenameTable, SetOwner, AddPartition, AttachPartition,
-                 DetachPartition, DropPartition, TruncatePartition, ExchangePartition>;
+    std::variant<AddColumn, DropColumn, RenameColumn, SetColumnDefault, SetColumnType,
+                 DropExpression, DropNotNull, Constraint, DropConstraint, ValidateConstraint,
+                 RenameConstraint, AddIdentity, AlterIdentity, DropIdentity, RenameTable, SetOwner,
+                 AddPartition, AttachPartition, DetachPartition, DropPartition, TruncatePartition,
+                 ExchangePartition>;
 
 struct AlterTable {
   TableName name;
@@ -272,6 +291,40 @@ struct AlterTable {
   /// For ALTER SEQUENCE with RENAME TO or OWNER TO.
   bool is_sequence = false;
   bool is_view = false;
+};
+
+struct CreateEnum {
+  TableName name;
+  std::vector<std::string> labels;
+};
+
+struct CreateDomain {
+  TableName name;
+  /// Without a name.
+  ColumnSpecification base;
+};
+
+struct AddEnumLabel {
+  std::string label;
+  bool if_not_exists = false;
+  /// The label of BEFORE or AFTER.
+  std::optional<std::string> neighbor;
+  bool is_before = false;
+};
+
+/// Also ALTER DOMAIN.
+struct AlterType {
+  TableName name;
+  bool is_domain = false;
+  std::variant<AddEnumLabel, RenameTable, SetOwner> action;
+};
+
+/// Also DROP DOMAIN.
+struct DropType {
+  std::vector<TableName> names;
+  bool is_domain = false;
+  bool if_exists = false;
+  bool is_cascading = false;
 };
 
 struct CreateSequence {
@@ -294,7 +347,8 @@ struct SetComment {
     kColumn,
     kConstraint,
     kSchema,
-    kView
+    kView,
+    kType
   };
 
   Kind kind = Kind::kTable;
@@ -403,16 +457,16 @@ struct ChangeDefaultPrivileges {
 
 using Statement =
     std::variant<CreateTable, CreateTableAs, CreateView, DropTable, TruncateTable, CreateIndex,
-                 DropIndex, AlterTable, CreateSequence, AlterSequence, RenameIndex, CreatePartition,
-                 AttachIndex, SetComment, CreateSchema, DropSchema, DefineUser, DropUser,
-                 ChangePrivileges, ChangeMembership, ChangeDefaultPrivileges, SetRoleSetting,
-                 SetSchemaOwner, RestoreTable, PurgeHistory>;
+                 DropIndex, AlterTable, CreateEnum, CreateDomain, AlterType, DropType,
+                 CreateSequence, AlterSequence, RenameIndex, CreatePartition, AttachIndex,
+                 SetComment, CreateSchema, DropSchema, DefineUser, DropUser, ChangePrivileges,
+                 ChangeMembership, ChangeDefaultPrivileges, SetRoleSetting, SetSchemaOwner,
+                 RestoreTable, PurgeHistory>;
 
 /// True if `first_token` begins a statement for `parse_statement`.
 bool starts_statement(const Token& first_token);
 
-/// `tokens` are those of `sql`. Errors: kSyntaxError; kFeatureNotSupported; kUndefinedObject for
-/// an unknown type.
+/// `tokens` are those of `sql`. Errors: kSyntaxError; kFeatureNotSupported.
 [[nodiscard]] Result<Statement> parse_statement(std::string_view sql,
                                                 std::span<const Token> tokens);
 

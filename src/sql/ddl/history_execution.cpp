@@ -1,6 +1,7 @@
 #include "history/history_service.h"
 #include "sql/ddl/ddl_execution.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/ddl/type_uses.h"
 #include "sql/ddl/view_dependencies.h"
 #include "sql/dialect/as_of_evaluation.h"
 #include "sql/query/name_resolution.h"
@@ -103,6 +104,7 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
                                : editor.restore_table(past, lsn);
     CO_RETURN_IF_ERROR(co_await std::move(restore));
     CO_RETURN_IF_ERROR(co_await restore_partition_tables(environment, statement, editor, past));
+    CO_RETURN_IF_ERROR(co_await update_column_types(environment, editor));
     if (!statement.partition_name)
       CO_RETURN_IF_ERROR(
           co_await restore_owned_sequences(environment, editor, past, past_snapshot));

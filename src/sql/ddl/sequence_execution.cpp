@@ -168,7 +168,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   if (column->is_nullable)
     co_return make_column_state_error(editor, action.name,
                                       "must be declared NOT NULL before identity can be added");
-  if (!column->default_expression.empty())
+  if (!column->default_expression.empty() || column->is_generated())
     co_return make_column_state_error(editor, action.name,
                                       "already has a default value or an identity");
   QualifiedName name{editor.get_name().schema};

@@ -1,6 +1,7 @@
 #include "sql/ddl/sequence_ownership.h"
 
 #include "common/concurrency.h"
+#include "sql/ddl/type_uses.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/table_locking.h"
@@ -20,12 +21,10 @@ bool names_any_sequence(const ColumnDefinition& column, const SequenceNames& nam
                              [&](const std::string& name) { return names.contains(name); });
 }
 
-Task<Status> add_if_dependent(const StatementContext& context, const TableEntry& entry,
-                              const SequenceNames& names, std::set<TableId>& dependents) {
+Task<Status> add_if_matching(const StatementContext& context, const TableEntry& entry,
+                             const RelationFilter& matches, std::set<TableId>& ids) {
   CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, entry));
-  for (const ColumnDefinition& column : version->definition->columns) {
-    if (names_any_sequence(column, names)) dependents.insert(entry.id);
-  }
+  if (matches(*version->definition)) ids.insert(entry.id);
   co_return Status();
 }
 
@@ -42,12 +41,12 @@ Status change_table_defaults(TableEditor& table, const SequenceNames& names,
 Task<Status> change_defaults(Environment& environment, const SequenceNames& names,
                              const DefaultChange& change, TableEditor* edited) {
   if (names.empty()) co_return Status();
-  const std::vector<const TableEntry*> tables = list_tables(environment.context);
-  std::set<TableId> dependents;
-  const auto start_check = [&](std::size_t index) {
-    return add_if_dependent(environment.context, *tables[index], names, dependents);
+  const RelationFilter is_dependent = [&](const TableDefinition& table) {
+    return std::ranges::any_of(table.columns, [&](const ColumnDefinition& column) {
+      return names_any_sequence(column, names);
+    });
   };
-  CO_RETURN_IF_ERROR(co_await run_concurrently(tables.size(), kMaxConcurrentLoads, start_check));
+  CO_ASSIGN_OR_RETURN(auto dependents, co_await find_relations(environment.context, is_dependent));
   if (edited != nullptr) {
     dependents.erase(edited->get_id());
     CO_RETURN_IF_ERROR(change_table_defaults(*edited, names, change));
@@ -98,6 +97,17 @@ Task<Result<std::optional<TableState>>> lock_relation_by_id(Environment& environ
   }
 }
 
+Task<Result<std::set<TableId>>> find_relations(const StatementContext& context,
+                                               const RelationFilter& matches) {
+  const std::vector<const TableEntry*> tables = list_tables(context);
+  std::set<TableId> ids;
+  const auto start_check = [&](std::size_t index) {
+    return add_if_matching(context, *tables[index], matches, ids);
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(tables.size(), kMaxConcurrentLoads, start_check));
+  co_return ids;
+}
+
 Task<Result<std::vector<TableState>>> lock_owned_sequences(Environment& environment,
                                                            const TableEditor& table) {
   std::vector<TableState> sequences;
@@ -121,6 +131,7 @@ Task<Result<std::string>> qualify_sequence_names(const StatementContext& context
 Task<Status> drop_relations(Environment& environment, std::set<TableId> relations,
                             bool is_cascading) {
   std::map<TableId, TableState> sequences;
+  std::vector<const UserType*> types;
   for (const TableId id : relations) {
     CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment, id));
     if (const auto& sequence = relation.value().version->definition->sequence) {
@@ -133,10 +144,13 @@ Task<Status> drop_relations(Environment& environment, std::set<TableId> relation
       continue;
     }
     const TableEditor table(environment.get_transaction(), *relation);
+    if (const UserType* type = table.get_definition().user_type) types.push_back(type);
     CO_ASSIGN_OR_RETURN(const auto owned, co_await lock_owned_sequences(environment, table));
     for (const TableState& sequence : owned) sequences.emplace(sequence.entry.id, sequence);
     environment.get_transaction().drop_table(id);
   }
+  for (const UserType* type : types)
+    CO_RETURN_IF_ERROR(co_await drop_type_uses(environment, *type, is_cascading));
   co_return co_await drop_sequences(environment, sequences, is_cascading, nullptr);
 }
 

@@ -11,6 +11,11 @@ namespace fenceline::ddl {
 /// nothing if it has been dropped.
 Task<Result<std::optional<TableState>>> lock_relation_by_id(Environment& environment, TableId id);
 
+using RelationFilter = std::function<bool(const TableDefinition&)>;
+/// Loads the definition of every relation.
+Task<Result<std::set<TableId>>> find_relations(const StatementContext& context,
+                                               const RelationFilter& matches);
+
 Task<Result<std::vector<TableState>>> lock_owned_sequences(Environment& environment,
                                                            const TableEditor& table);
 

@@ -1,12 +1,15 @@
 #include "sql/ddl/ddl_execution.h"
 #include "sql/ddl/role_execution.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/ddl/type_uses.h"
+#include "sql/dialect/check_constraints.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
 #include "sql/query/system_definition.h"
 #include "sql/query/table_locking.h"
+#include "sql/query/user_types.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -17,6 +20,8 @@ struct TableAdditions {
   std::vector<std::pair<LikeClause, std::shared_ptr<const TableDefinition>>> sources;
   /// These need the ID of the table.
   std::vector<AddIdentity> sequences;
+  /// The name and the expression of each generated column.
+  std::vector<std::pair<std::string, std::string>> generations;
 };
 
 std::unexpected<Error> make_duplicate_relation_error(std::string_view name) {
@@ -54,6 +59,8 @@ Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdd
   std::ranges::copy(specification.constraints, std::back_inserter(additions.constraints));
   for (const IdentitySpecification& sequence : specification.sequences)
     additions.sequences.push_back({column.name, sequence});
+  for (const std::string& expression : specification.generation_expressions)
+    additions.generations.emplace_back(column.name, expression);
   co_return editor.add_column(std::move(column));
 }
 
@@ -73,7 +80,7 @@ Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdd
   const TableDefinition& source = *version->definition;
   CO_RETURN_IF_ERROR(
       check_privileges(*context.authorization, source, like.source.name, kSelectPrivilege));
-  if (source.sequence)
+  if (source.sequence || source.user_type)
     co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", like.source);
   for (ColumnDefinition column : source.columns) {
     column.initial_value = Null();
@@ -84,7 +91,12 @@ Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdd
     }
     column.identity = IdentityKind::kNone;
     if (!like.includes_comments) column.comment.clear();
-    if (is_identity || !like.includes_defaults) column.default_expression.clear();
+    if (is_identity || column.is_generated() || !like.includes_defaults)
+      column.default_expression = get_domain_default(column);
+    if (column.is_generated() && like.includes_generated)
+      additions.generations.emplace_back(column.name, format_generation(source, column));
+    column.generation_expression.clear();
+    column.generation_columns.clear();
     CO_RETURN_IF_ERROR(editor.add_column(std::move(column)));
   }
   additions.sources.emplace_back(like, version->definition);
@@ -170,6 +182,7 @@ Task<Result<std::optional<TableEditor>>> start_relation(Environment& environment
 }
 
 Task<Result<TableState>> finish_relation(Environment& environment, TableEditor& editor) {
+  CO_RETURN_IF_ERROR(co_await update_column_types(environment, editor));
   // CREATE may have been revoked during the waits for the names.
   CO_RETURN_IF_ERROR(co_await renew_context(environment.context));
   CO_RETURN_IF_ERROR(check_creator(*environment.context.authorization, editor.get_name().schema));
@@ -194,6 +207,8 @@ Task<Status> execute(Environment& environment, const CreateTable& statement) {
   };
   for (const TableElement& element : statement.elements)
     CO_RETURN_IF_ERROR(co_await std::visit(start_addition, element));
+  for (const auto& [name, expression] : additions.generations)
+    CO_RETURN_IF_ERROR(co_await set_generation(environment, editor, name, expression));
   if (statement.partition_method != PartitionMethod::kNone) {
     CO_RETURN_IF_ERROR(
         editor.set_partitioning(statement.partition_method, statement.partition_column));

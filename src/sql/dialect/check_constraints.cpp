@@ -5,6 +5,8 @@
 
 #include "common/utf8.h"
 #include "schema/text_format.h"
+#include "sql/dialect/binder/type_rules.h"
+#include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/stored_expression.h"
 #include "sql/query/lexer.h"
 #include "sql/query/token_cursor.h"
@@ -16,12 +18,6 @@ namespace {
 constexpr std::size_t kMaxExpressionSize = 64 << 10;
 /// PostgreSQL's limit for each value in the detail of an error.
 constexpr std::size_t kMaxShownValueSize = 64;
-
-StatementContext make_check_context(StatementContext context, CheckedRows rows) {
-  context.checked_rows = std::make_shared<const CheckedRows>(std::move(rows));
-  context.latest_snapshot = nullptr;
-  return context;
-}
 
 template <typename T>
 Result<T> remove_position(Result<T> result) {
@@ -99,31 +95,114 @@ std::string describe_row(const TableDefinition& table, const RowBatch& rows, std
   return fmt::format("Failing row contains ({}).", fmt::join(texts, ", "));
 }
 
-}  // namespace
+bool depends_on_settings(const DataType& source, const DataType& target) {
+  using enum TypeId;
+  const auto is_read_or_shown = [](const DataType& type, const DataType& other) {
+    return type.id == kTimestampTz ||
+           (std::ranges::contains(std::array{kDate, kTimestamp, kInterval}, type.id) &&
+            dialect::is_string(get_element_type(other)));
+  };
+  return is_read_or_shown(source, target) || is_read_or_shown(target, source);
+}
 
-Task<Result<CheckDefinition>> define_check(const StatementContext& context,
-                                           std::string_view table_name,
-                                           const TableDefinition& table,
-                                           std::string_view expression) {
+/// Whether `call` is immutable in PostgreSQL although its kernel receives the settings.
+bool ignores_settings(const dialect::BoundExpression& call) {
+  if (call.name == "extract" || call.name == "date_part")
+    return call.arguments.back()->type.id != TypeId::kTimestampTz;
+  return (call.name == "timezone" && call.arguments.size() == 2) ||
+         (call.name == "date_trunc" && call.arguments.size() == 3);
+}
+
+bool is_immutable(dialect::Bound node) {
+  using enum dialect::BoundKind;
+  if (node->flags.is_volatile ||
+      (node->kind == kCast && depends_on_settings(node->arguments[0]->type, node->type)))
+    return false;
+  if (node->kind == kCall && !ignores_settings(*node)) {
+    const dialect::ScalarKernel* kernel = node->function->kernel;
+    if (kernel ? kernel->stability != dialect::Stability::kImmutable
+               : dialect::find_builtin_functions(node->name).empty())
+      return false;
+  }
+  // These show their arguments as text.
+  if (node->kind == kGenericCall && (node->name.contains("concat") || node->name.contains("json") ||
+                                     node->name == "format" || node->name == "array_to_string"))
+    return false;
+  return std::ranges::all_of(node->arguments, is_immutable);
+}
+
+/// Binds `expression` between `prefix` and `suffix` as a condition. Returns its stored form.
+Task<Result<std::pair<CheckDefinition, BoundStatementPointer>>> bind_row_expression(
+    const StatementContext& context, std::string_view table_name, const TableDefinition& table,
+    std::string prefix, std::string_view expression, std::string_view suffix) {
   if (expression.size() > kMaxExpressionSize) {
     co_return make_error(ErrorCode::kProgramLimitExceeded,
-                         "a check constraint cannot exceed {} bytes", kMaxExpressionSize);
+                         "a check constraint or a column's expression cannot exceed {} bytes",
+                         kMaxExpressionSize);
   }
   dialect::Arena arena;
   CO_RETURN_IF_ERROR(parse_constant_expression(expression, arena));
   const StatementContext check_context =
       make_check_context(context, {std::make_shared<TableDefinition>(table)});
-  const std::string prefix =
-      fmt::format("SELECT 1 FROM {} AS {} WHERE ", kCheckedRowsName, quote_identifier(table_name));
-  const std::string sql = prefix + std::string(expression);
+  prefix = fmt::format("SELECT 1 FROM {} AS {} WHERE {}", kCheckedRowsName,
+                       quote_identifier(table_name), prefix);
+  const std::string sql = fmt::format("{}{}{}", prefix, expression, suffix);
   CO_ASSIGN_OR_RETURN(
       const BoundStatementPointer statement,
       remove_position(co_await context.planner->bind_statement(sql, check_context)));
   if (!statement->sequences.empty())
-    co_return make_error(ErrorCode::kFeatureNotSupported,
-                         "a sequence in a check constraint is not supported");
+    co_return make_error(
+        ErrorCode::kFeatureNotSupported,
+        "a sequence in a check constraint or a column's expression is not supported");
   CO_RETURN_IF_ERROR(remove_position(co_await context.planner->prepare(sql, {}, check_context)));
-  co_return replace_columns(table, replace_datetime_literals(*statement).substr(prefix.size()));
+  const std::string text = make_session_independent(*statement);
+  CO_ASSIGN_OR_RETURN(
+      CheckDefinition stored,
+      replace_columns(table,
+                      text.substr(prefix.size(), text.size() - prefix.size() - suffix.size())));
+  co_return std::pair(std::move(stored), statement);
+}
+
+}  // namespace
+
+StatementContext make_check_context(StatementContext context, CheckedRows rows) {
+  context.checked_rows = std::make_shared<const CheckedRows>(std::move(rows));
+  context.latest_snapshot = nullptr;
+  return context;
+}
+
+Task<Result<CheckDefinition>> define_check(const StatementContext& context,
+                                           std::string_view table_name,
+                                           const TableDefinition& table,
+                                           std::string_view expression) {
+  CO_ASSIGN_OR_RETURN(auto bound,
+                      co_await bind_row_expression(context, table_name, table, "", expression, ""));
+  co_return std::move(bound.first);
+}
+
+Task<Result<ColumnExpression>> define_column_expression(const StatementContext& context,
+                                                        std::string_view table_name,
+                                                        const TableDefinition& table,
+                                                        std::string_view expression) {
+  dialect::Arena arena;
+  CO_ASSIGN_OR_RETURN(const dialect::Expression syntax,
+                      parse_text_of_expression(expression, arena));
+  if (syntax.kind == dialect::ExpressionKind::kRow)
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "a row value is not supported for a column");
+  CO_ASSIGN_OR_RETURN(auto bound, co_await bind_row_expression(context, table_name, table, "(",
+                                                               expression, ") IS NULL"));
+  const dialect::Bound value = bound.second->query->where->arguments[0];
+  const bool is_untyped = syntax.kind == dialect::ExpressionKind::kString ||
+                          syntax.kind == dialect::ExpressionKind::kNull;
+  const dialect::Bound operand =
+      value->kind == dialect::BoundKind::kCast ? value->arguments[0] : value;
+  co_return ColumnExpression{std::move(bound.first), is_untyped ? DataType() : value->type,
+                             is_immutable(value), operand->kind == dialect::BoundKind::kColumn};
+}
+
+std::string format_generation(const TableDefinition& table, const ColumnDefinition& column) {
+  return format_check(table, {"", column.generation_expression, column.generation_columns});
 }
 
 std::string format_check(const TableDefinition& table, const CheckDefinition& check) {
@@ -142,19 +221,46 @@ std::string format_check(const TableDefinition& table, const CheckDefinition& ch
   return text.append(copied_end, expression.end());
 }
 
-std::unexpected<Error> make_check_error(std::string_view table_name, const CheckDefinition& check) {
-  return add_subject(make_error(ErrorCode::kCheckViolation,
+std::vector<RowCheck> list_row_checks(std::string_view table_name, const TableDefinition& table) {
+  std::vector<RowCheck> checks;
+  const auto add_check = [&](const CheckDefinition& check, std::unexpected<Error> error) {
+    checks.push_back({format_check(table, check),
+                      add_subject(std::move(error), {.constraint = check.name}).error()});
+  };
+  for (const ColumnDefinition& column : table.columns) {
+    for (const UserType* domain = column.domain; domain != nullptr; domain = domain->base->domain) {
+      const std::string& name = column.domain->name.name;
+      if (!domain->base->is_nullable)
+        add_check(
+            {"", "$1 IS NOT NULL", {column.id}},
+            make_error(ErrorCode::kNotNullViolation, "domain {} does not allow null values", name));
+      for (const CheckDefinition& check : domain->checks) {
+        add_check(
+            {check.name, check.expression, {column.id}},
+            make_error(ErrorCode::kCheckViolation,
+                       "value for domain {} violates check constraint \"{}\"", name, check.name));
+      }
+    }
+  }
+  for (const CheckDefinition& check : table.checks) {
+    add_check(check, make_error(ErrorCode::kCheckViolation,
                                 "new row for relation \"{}\" violates check constraint \"{}\"",
-                                table_name, check.name),
-                     {.constraint = check.name});
+                                table_name, check.name));
+  }
+  return checks;
+}
+
+TableDefinition define_domain_table(const UserType& domain) {
+  return {.columns = {{.id = {1}, .name = "value", .type = domain.base->type, .domain = &domain}}};
 }
 
 Task<Status> check_new_rows(const StatementContext& context, std::string_view table_name,
                             std::shared_ptr<const TableDefinition> table, const RowBatch& rows) {
-  if (table->checks.empty() || rows.columns.empty() || rows.row_count == 0) co_return Status();
+  const std::vector<RowCheck> checks = list_row_checks(table_name, *table);
+  if (checks.empty() || rows.columns.empty() || rows.row_count == 0) co_return Status();
   std::string sql = "SELECT CASE";
-  for (const auto& [index, check] : std::views::enumerate(table->checks))
-    sql += fmt::format(" WHEN NOT ({}) THEN {}", format_check(*table, check), index);
+  for (const auto& [index, check] : std::views::enumerate(checks))
+    sql += fmt::format(" WHEN NOT ({}) THEN {}", check.condition, index);
   sql += fmt::format(" ELSE -1 END FROM {}", kCheckedRowsName);
   const StatementContext check_context = make_check_context(context, {table, nullptr, rows});
   CO_ASSIGN_OR_RETURN(const auto plan,
@@ -169,7 +275,7 @@ Task<Status> check_new_rows(const StatementContext& context, std::string_view ta
     for (const std::int64_t index :
          std::span(batch->columns[0]->integers).subspan(batch->offset, batch->row_count)) {
       if (index >= 0) {
-        std::unexpected<Error> error = make_check_error(table_name, table->checks[index]);
+        std::unexpected<Error> error(checks[index].error);
         error.error().detail = describe_row(*table, rows, row, context.settings->format_options);
         co_return error;
       }

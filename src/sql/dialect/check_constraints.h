@@ -23,6 +23,28 @@ Task<Result<CheckDefinition>> define_check(const StatementContext& context,
                                            const TableDefinition& table,
                                            std::string_view expression);
 
+struct ColumnExpression {
+  /// Without a name.
+  CheckDefinition stored;
+  /// kUnknown for a string literal or NULL.
+  DataType type;
+  /// Whether its value depends only on the row.
+  bool is_immutable = false;
+  /// Whether it is a column, with at most one cast.
+  bool is_column = false;
+};
+
+/// Like `define_check`, for an expression of any type.
+Task<Result<ColumnExpression>> define_column_expression(const StatementContext& context,
+                                                        std::string_view table_name,
+                                                        const TableDefinition& table,
+                                                        std::string_view expression);
+
+/// Returns `context` with `rows` as `kCheckedRowsName`.
+StatementContext make_check_context(StatementContext context, CheckedRows rows);
+
+/// Returns the expression of the generated `column`, like `format_check`.
+std::string format_generation(const TableDefinition& table, const ColumnDefinition& column);
 /// Returns the expression with the present names of its columns.
 std::string format_check(const TableDefinition& table, const CheckDefinition& check);
 
@@ -30,7 +52,18 @@ std::string format_check(const TableDefinition& table, const CheckDefinition& ch
 Task<Status> check_new_rows(const StatementContext& context, std::string_view table_name,
                             std::shared_ptr<const TableDefinition> table, const RowBatch& rows);
 
-std::unexpected<Error> make_check_error(std::string_view table_name, const CheckDefinition& check);
+/// A condition that no row may make false.
+struct RowCheck {
+  /// With the present names of the columns.
+  std::string condition;
+  Error error;
+};
+
+/// Returns the constraints of the domains of `table`, and then its CHECK constraints.
+std::vector<RowCheck> list_row_checks(std::string_view table_name, const TableDefinition& table);
+
+/// Returns a table whose only column, `value`, has `domain`.
+TableDefinition define_domain_table(const UserType& domain);
 
 /// A `TableEditor::CheckValidator`, after `context`.
 Task<Status> validate_check(const StatementContext& context, const QualifiedName& name,

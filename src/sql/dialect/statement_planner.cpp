@@ -7,6 +7,7 @@
 #include "common/memory_budget.h"
 #include "schema/object_identifier.h"
 #include "sql/dialect/binder/type_rules.h"
+#include "sql/dialect/check_constraints.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/grammar.h"
 #include "sql/dialect/stored_expression.h"
@@ -25,6 +26,15 @@ bool has_assignment_cast(const DataType& source, const DataType& target) {
   if (!is_oid_alias(target) || source.is_array) return false;
   return dialect::is_integer(source) || source.id == kOid ||
          (target.id == kRegclass && (source.id == kText || source.id == kVarchar));
+}
+
+/// Returns a type whose text the input function of `type` completes into an assignment. A cast to
+/// varchar(n) would truncate a value, and the name of an enum type may not be visible.
+std::string format_cast_type(DataType type) {
+  type.max_length = 0;
+  if (type.id == TypeId::kEnum || type.id == TypeId::kBpchar)
+    type = {.id = TypeId::kText, .is_array = type.is_array};
+  return format_as(type);
 }
 
 bool calls_volatile_function(const Expression& expression) {
@@ -75,11 +85,13 @@ Task<Result<ColumnVector>> StatementPlanner::evaluate_for_rows(
     const StatementContext& context) const {
   dialect::Arena arena;
   CO_RETURN_IF_ERROR(parse_constant_expression(expression, arena));
-  // A cast to varchar(n) would truncate a value that an assignment refuses.
-  DataType cast_type = type;
-  cast_type.max_length = 0;
-  std::string sql = fmt::format("SELECT CAST(({}) AS {})", expression, cast_type);
-  if (row_count != 1) sql += fmt::format(" FROM generate_series(1, {})", row_count);
+
+  std::string sql = fmt::format("SELECT CAST(({}) AS {})", expression, format_cast_type(type));
+  if (context.checked_rows) {
+    sql += fmt::format(" FROM {}", kCheckedRowsName);
+  } else if (row_count != 1) {
+    sql += fmt::format(" FROM generate_series(1, {})", row_count);
+  }
   Result<std::shared_ptr<QueryPlan>> plan = co_await plan_query(sql, {}, context);
   if (!plan) {
     plan.error().position = 0;
@@ -103,6 +115,14 @@ Task<Result<ColumnVector>> StatementPlanner::evaluate_for_rows(
                        expression);
 }
 
+Task<Result<ColumnVector>> StatementPlanner::compute_column(
+    std::string_view expression, DataType type, std::shared_ptr<const TableDefinition> table,
+    const RowBatch& rows, const StatementContext& context) const {
+  const StatementContext row_context =
+      make_check_context(context, {std::move(table), nullptr, rows});
+  co_return co_await evaluate_for_rows(expression, type, rows.row_count, row_context);
+}
+
 Task<Result<std::string>> StatementPlanner::normalize_default(
     std::string_view expression, DataType type, const StatementContext& context) const {
   dialect::Arena arena;
@@ -113,7 +133,7 @@ Task<Result<std::string>> StatementPlanner::normalize_default(
   // Unlike a select list, VALUES allows no aggregate, window or set-returning function.
   const bool is_untyped = syntax.kind == ExpressionKind::kString;
   const std::string_view prefix = is_untyped ? "VALUES (CAST(" : "VALUES (";
-  const std::string suffix = is_untyped ? fmt::format(" AS {}))", type) : ")";
+  const std::string suffix = is_untyped ? fmt::format(" AS {}))", format_cast_type(type)) : ")";
   const std::string sql = fmt::format("{}{}{}", prefix, expression, suffix);
   Result<BoundStatementPointer> statement = co_await planner_.bind_statement(sql, context);
   if (!statement) {
@@ -121,12 +141,12 @@ Task<Result<std::string>> StatementPlanner::normalize_default(
     co_return std::unexpected(std::move(statement).error());
   }
   const DataType& source = (*statement)->get_outputs()[0].expression->type;
-  if (!has_assignment_cast(source, type)) {
+  if (!is_untyped && !has_assignment_cast(source, type)) {
     co_return make_error(ErrorCode::kDatatypeMismatch,
                          "column is of type {} but default expression {} is of type {}", type,
                          expression, source);
   }
-  const std::string text = replace_datetime_literals(**statement);
+  const std::string text = make_session_independent(**statement);
   co_return text.substr(prefix.size(), text.size() - prefix.size() - suffix.size());
 }
 

@@ -35,6 +35,13 @@ class StatementPlanner {
                                                std::size_t row_count,
                                                const StatementContext& context) const;
 
+  /// Like `evaluate_for_rows`, for an `expression` of the columns of `table`, all of which `rows`
+  /// has.
+  Task<Result<ColumnVector>> compute_column(std::string_view expression, DataType type,
+                                            std::shared_ptr<const TableDefinition> table,
+                                            const RowBatch& rows,
+                                            const StatementContext& context) const;
+
   /// Returns the text to store for the default `expression` of a column of `type`. Its date and
   /// time literals denote the same values in every session. Errors: those of binding it in an
   /// INSERT, such as kDatatypeMismatch.

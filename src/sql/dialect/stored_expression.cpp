@@ -5,6 +5,7 @@
 #include "schema/text_format.h"
 #include "sql/dialect/parser/grammar.h"
 #include "sql/dialect/statement_error.h"
+#include "sql/query/sequence_access.h"
 
 namespace fenceline {
 namespace {
@@ -34,7 +35,7 @@ Result<Expression> parse_constant_expression(std::string_view text, dialect::Are
                     "cannot use a subquery or a parameter in the expression {}", text);
 }
 
-std::string replace_datetime_literals(const dialect::BoundStatement& statement) {
+std::string make_session_independent(const dialect::BoundStatement& statement) {
   std::map<std::size_t, dialect::Bound> literals;
   for (const dialect::Bound literal : statement.datetime_literals)
     literals.emplace(literal->position - 1, literal);
@@ -43,16 +44,29 @@ std::string replace_datetime_literals(const dialect::BoundStatement& statement) 
     const auto entry = literals.find(literal->position - 1);
     if (entry != literals.end() && entry->second->type != literal->type) literals.erase(entry);
   }
-  std::string text;
-  std::size_t copied_size = 0;
+  // By offset, the end of the replaced text and its replacement.
+  std::map<std::size_t, std::pair<std::size_t, std::string>> replacements;
   for (const auto& [offset, literal] : literals) {
-    text += fmt::format("{}'{}'", statement.text.substr(copied_size, offset - copied_size),
-                        format_text(literal->type, *literal->value, {}));
+    auto& [end, replacement] = replacements[offset];
+    replacement = fmt::format("'{}'", format_text(literal->type, *literal->value, {}));
     // A literal can continue in further tokens.
     Lexer lexer(statement.text.substr(offset));
     for (Token token = lexer.read_token(); token.kind == TokenKind::kString;
          token = lexer.read_token())
-      copied_size = static_cast<std::size_t>(token.text.end() - statement.text.begin());
+      end = static_cast<std::size_t>(token.text.end() - statement.text.begin());
+  }
+  for (const dialect::TypeReference& type : statement.user_types) {
+    if (type.name_size == 0) continue;
+    replacements[type.name_offset] = {
+        type.name_offset + type.name_size,
+        quote_qualified_name(type.relation.definition->user_type->name)};
+  }
+  std::string text;
+  std::size_t copied_size = 0;
+  for (const auto& [offset, replacement] : replacements) {
+    text.append(statement.text.substr(copied_size, offset - copied_size))
+        .append(replacement.second);
+    copied_size = replacement.first;
   }
   return text.append(statement.text.substr(copied_size));
 }

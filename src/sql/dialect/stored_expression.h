@@ -14,7 +14,8 @@ namespace fenceline {
 [[nodiscard]] Result<dialect::Expression> parse_constant_expression(std::string_view text,
                                                                     dialect::Arena& arena);
 
-/// Returns the text of `statement` with each of its `datetime_literals` in ISO format and in UTC.
-std::string replace_datetime_literals(const dialect::BoundStatement& statement);
+/// Returns the text of `statement` with the same meaning in every session: its `datetime_literals`
+/// in ISO format and in UTC, and its `user_types` with their schemas.
+std::string make_session_independent(const dialect::BoundStatement& statement);
 
 }  // namespace fenceline

@@ -141,6 +141,10 @@ Result<ViewDefinition> make_view(const StatementContext& context, const BoundSta
     editor.replace_tokens(first, cursor.position, fmt::format("${}", view.sources.size()));
   }
   view.query = editor.build_text();
+  for (const dialect::TypeReference& type : statement.user_types) {
+    if (type.name_size != 0 && !std::ranges::contains(view.types, type.relation.id))
+      view.types.push_back(type.relation.id);
+  }
   return view;
 }
 
@@ -168,8 +172,7 @@ Task<Result<TableDefinition>> define_view(StatementContext context, std::string 
   if (!statement->sequences.empty()) co_return make_unsupported_error("a sequence function");
 
   context.records_names = true;
-  CO_ASSIGN_OR_RETURN(statement,
-                      co_await bind_text(context, replace_datetime_literals(*statement)));
+  CO_ASSIGN_OR_RETURN(statement, co_await bind_text(context, make_session_independent(*statement)));
   TableDefinition definition;
   std::vector<SourceRelation> relations;
   CO_ASSIGN_OR_RETURN(definition.view, make_view(context, *statement, relations));

@@ -102,6 +102,7 @@ class RelationResolver {
     const std::shared_ptr<const TableDefinition> definition =
         is_partition ? search->definition : find_definition(*entry);
     if (!definition) return request_load(*entry);
+    if (definition->user_type) return make_undefined_table_error(table_name);
     Relation relation;
     if (!definition->view) {
       relation.duckdb_sql = format_scan_call(scan_count_++);
@@ -119,6 +120,16 @@ class RelationResolver {
                                   std::ranges::contains(definition->primary_key, column.id)});
     }
     return relation;
+  }
+
+  Result<TableDependency> resolve_user_type(TableName name) {
+    const TableEntry* entry = find_table(context_, name);
+    const std::shared_ptr<const TableDefinition> definition =
+        entry ? find_definition(*entry) : nullptr;
+    if (definition && definition->user_type)
+      return TableDependency{std::move(name), entry->id, definition, 0};
+    if (!definition) unloaded_table = entry;
+    return make_error(ErrorCode::kUndefinedObject, "type \"{}\" does not exist", name);
   }
 
   const TableEntry* unloaded_table = nullptr;
@@ -174,6 +185,8 @@ PlanRelations list_relations(const dialect::BoundStatement& statement) {
           find_system_view({relation->view_name->schema, relation->view_name->name}));
     }
   }
+  for (const dialect::TypeReference& type : statement.user_types)
+    relations.dependencies.push_back(type.relation);
   return relations;
 }
 
@@ -227,7 +240,7 @@ Task<Result<BoundStatementPointer>> QueryEngine::bind_statement(
         [&](TableName name) {
           return resolver.resolve_relation(std::move(name), RelationUse::kSelect);
         },
-
+        [&](TableName name) { return resolver.resolve_user_type(std::move(name)); },
         context.records_names};
     const auto bind = [&] { return dialect::bind_statement(sql, binding); };
     const auto bind_guarded = [&] {

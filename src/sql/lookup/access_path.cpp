@@ -55,7 +55,10 @@ AccessPath::AccessPath(const dialect::BoundFrom& table, std::span<const Bound> c
 
 Bound AccessPath::match_column(Bound operand) const {
   operand = strip_identity_casts(operand);
-  return operand->kind == BoundKind::kColumn && operand->source == source_ ? operand : nullptr;
+  return operand->kind == BoundKind::kColumn && operand->source == source_ &&
+                 has_physical_equality(operand->type)
+             ? operand
+             : nullptr;
 }
 
 std::optional<BoundCondition> AccessPath::match_comparison(
@@ -73,6 +76,7 @@ std::optional<BoundCondition> AccessPath::match_comparison(
     const Bound column = match_column(is_date_cast ? value->arguments[0] : value);
     const Bound operand = term->arguments[1 - side];
     if (column == nullptr || !is_available(operand)) continue;
+    if (comparison != kEqual && !has_physical_order(column->type)) continue;
     return BoundCondition{column,       side == 0 ? comparison : mirror_comparison(comparison),
                           {operand},    false,
                           is_date_cast, !is_date_cast};
@@ -179,7 +183,7 @@ AccessPath::Order AccessPath::match_order(const dialect::BoundQuery& query) cons
   std::size_t used_count = 0;
   for (const dialect::OutputOrder& item : query.order_by) {
     const Bound column = match_column(query.outputs[item.index].expression);
-    if (column == nullptr) break;
+    if (column == nullptr || !has_physical_order(column->type)) break;
     const ColumnId id = get_column(column).id;
     if (!is_fixed(id)) {
       if (used_count == 0 && may_grow_with_partitions(get_column(column).type.id)) {
@@ -192,7 +196,7 @@ AccessPath::Order AccessPath::match_order(const dialect::BoundQuery& query) cons
         break;
       // A scan returns the partitions in the order of their bounds.
       if (used_count == 0 && definition_.partition_method == PartitionMethod::kRange &&
-          id == definition_.partition_column)
+          !definition_.has_default_partition && id == definition_.partition_column)
         needs_merge = false;
       order.is_backward = item.is_descending;
       used_count = static_cast<std::size_t>(next - key.begin()) + 1;

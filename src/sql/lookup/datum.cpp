@@ -2,11 +2,25 @@
 
 #include <algorithm>
 
+#include "schema/array_text.h"
 #include "schema/number_text.h"
+#include "schema/text_format.h"
 #include "sql/dialect/numeric.h"
 #include "sql/dialect/sql_exception.h"
 
 namespace fenceline::lookup {
+
+namespace {
+
+std::string format_array(std::span<const Datum> elements, const DataType& type) {
+  std::string text = "{";
+  for (const Datum& element : elements)
+    append_array_element(
+        text, element.is_null() ? ArrayElement() : format_text(type, to_value(element, type), {}));
+  return text + '}';
+}
+
+}  // namespace
 
 void decline_lookup() { throw_error(ErrorCode::kFeatureNotSupported, "not a lookup"); }
 
@@ -28,6 +42,8 @@ Value to_value(const Datum& datum, const DataType& type) {
   if (datum.is_null()) return Null();
   if (datum.kind == Datum::Kind::kFloat) return datum.real;
   if (datum.kind == Datum::Kind::kBytes) return std::string(datum.bytes);
+  if (datum.kind == Datum::Kind::kArray)
+    return format_array(datum.elements, get_element_type(type));
   const PhysicalType physical_type = type.get_physical_type();
   if (physical_type == PhysicalType::kBytes) {
     std::string text;
@@ -54,8 +70,7 @@ void append_datum(ColumnVector& column, const Datum& datum, const DataType& type
 }
 
 bool is_comparable(const DataType& type) {
-  return !type.is_array &&
-         (type.id == TypeId::kNumeric || type.id == TypeId::kTime || is_column_type(type));
+  return has_physical_order(type) || type == DataType{TypeId::kNumeric};
 }
 
 Datum rescale_number(const Datum& value, int scale, RoundingMode mode) {

@@ -220,7 +220,8 @@ Bound strip_identity_casts(Bound bound) {
          describe_type(source.id).size <= describe_type(target.id).size) ||
         (is_exact_number_type(source.id) && target.id == TypeId::kNumeric &&
          target.precision == 0) ||
-        (is_text_type(source.id) && is_text_type(target.id) && target.max_length == 0) ||
+        ((is_text_type(source.id) || (source.id == TypeId::kBpchar && !source.is_array)) &&
+         is_text_type(target.id) && target.max_length == 0) ||
         (source.id == TypeId::kReal && target.id == TypeId::kDouble);
     if (source != target && (!is_widening || source.is_array != target.is_array)) break;
   }
@@ -230,8 +231,6 @@ Bound strip_identity_casts(Bound bound) {
 Expression ExpressionCompiler::compile_expression(Bound bound) {
   bound = strip_identity_casts(bound);
   decline_unless(!bound->flags.is_volatile && !is_catalog_type(bound->type));
-  // Sorting and grouping would have to ignore the trailing spaces.
-  decline_unless(bound->type.id != TypeId::kBpchar || bound->kind == BoundKind::kParameter);
   // A node that is compiled repeatedly can make the plan larger than the statement.
   memory_size +=
       2 * sizeof(Expression) + (bound->value != nullptr ? get_values_size({bound->value, 1}) : 0);
@@ -259,7 +258,9 @@ Expression ExpressionCompiler::compile_node(Bound bound) {
   const std::span<const Bound> arguments = bound->arguments;
   if (bound->subquery != nullptr) return compile_reference(bound);
   if (bound->kind == kComparison || bound->kind == kIn || bound->kind == kIsDistinct)
-    decline_unless(is_comparable(arguments[0]->type));
+    decline_unless(
+        is_comparable(arguments[0]->type) ||
+        (has_physical_equality(arguments[0]->type) && (bound->name == "=" || bound->name == "<>")));
   switch (bound->kind) {
     case kConstant:
       return {compile_constant(*bound->value, bound->type)};

@@ -53,7 +53,7 @@ class FallbackStream final : public RowStream {
     for (const auto& [values, source, target] :
          std::views::zip(batch->columns, source_columns_, target_columns_)) {
       if (source.type.get_physical_type() == target.type.get_physical_type() &&
-          source.type.scale == target.type.scale) {
+          (source.type.scale == target.type.scale || target.type.is_array)) {
         continue;
       }
       if (source.type.id != TypeId::kNumeric || target.type != DataType{TypeId::kNumeric}) {
@@ -165,7 +165,8 @@ std::optional<lookup::StatementPlan> try_compile_plan(const dialect::BoundStatem
       return std::nullopt;
   }
   for (const dialect::BoundOutput& output : statement.query->get_columns()) {
-    if (output.expression->type.is_array) return std::nullopt;
+    if (output.expression->type.is_array && output.expression->kind != dialect::BoundKind::kColumn)
+      return std::nullopt;
   }
   try {
     return lookup::compile_plan(statement);

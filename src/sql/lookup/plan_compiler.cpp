@@ -194,6 +194,12 @@ class PlanCompiler final : public ExpressionCompiler {
     return {compile_expression(bound), is_descending, has_nulls_first};
   }
 
+  /// For a key whose order does not matter.
+  SortKey compile_group_key(Bound bound) {
+    return has_physical_equality(bound->type) ? SortKey{compile_expression(bound)}
+                                              : compile_key(bound);
+  }
+
   void compile_outputs(const BoundQuery& query, const PendingJoin& join, bool has_windows,
                        bool needs_outputs, Plan& plan) {
     std::vector<std::optional<Expression>> outputs(query.outputs.size());
@@ -255,7 +261,10 @@ class PlanCompiler final : public ExpressionCompiler {
           const dialect::BoundExpression cast{.kind = BoundKind::kCast,
                                               .type = output.expression->type,
                                               .arguments = {&column.expression, 1}};
-          decline_unless(strip_identity_casts(&cast) != &cast);
+          // This cast would remove the padding of a `character`.
+          decline_unless(strip_identity_casts(&cast) != &cast &&
+                         (column.expression->type.id != TypeId::kBpchar ||
+                          column.expression->type == cast.type));
         }
         step.plans.push_back(compile_query(*input));
       }
@@ -523,7 +532,7 @@ class PlanCompiler final : public ExpressionCompiler {
   Aggregation make_aggregation(SourceId source, std::span<const Bound> group_keys,
                                std::span<const dialect::BoundSortKey> order) {
     Aggregation step{.source = source, .group_key_count = group_keys.size()};
-    for (const Bound key : group_keys) step.keys.push_back(compile_key(key));
+    for (const Bound key : group_keys) step.keys.push_back(compile_group_key(key));
     for (const auto& key : order)
       step.keys.push_back(compile_key(key.expression, key.is_descending, key.has_nulls_first));
     return step;
@@ -603,11 +612,18 @@ class PlanCompiler final : public ExpressionCompiler {
     const TableDefinition* table = definitions_[bound->source];
     if (table == nullptr) return make_column(bound->source, bound->index);
     const ColumnDefinition& column = table->columns[bound->index];
-    return {{},
-            bound->source,
-            static_cast<std::uint32_t>(find_position(bound->source, column.id)),
-            true,
-            column.type.scale};
+    Expression stored{{},
+                      bound->source,
+                      static_cast<std::uint32_t>(find_position(bound->source, column.id)),
+                      true,
+                      column.type.scale};
+    if (!column.type.is_array && column.type != DataType{TypeId::kNumeric}) return stored;
+    // These are stored as text.
+    return {make_strict(std::move(stored),
+                        [type = column.type](const Datum& text, Evaluation& evaluation) {
+                          evaluation.work_count += text.bytes.size();
+                          return evaluation.copy_value(std::string(text.bytes), type);
+                        })};
   }
 
   static inline const Value kOneValue = std::int64_t{1};

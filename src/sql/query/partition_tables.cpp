@@ -22,6 +22,16 @@ std::shared_ptr<const TableDefinition> define_selection(TableDefinition definiti
   return std::make_shared<const TableDefinition>(std::move(definition));
 }
 
+std::string format_condition(const Partition& partition, const DataType& type) {
+  std::string condition = "$1 IS NOT NULL";
+  if (!partition.list_values.empty())
+    return condition + " AND $1 " + format_bounds(partition, type, {});
+  const KeyRange& bounds = partition.bounds;
+  if (!bounds.lower.empty()) condition += " AND $1 >= " + format_bound(bounds.lower, type, {});
+  if (bounds.upper) condition += " AND $1 < " + format_bound(*bounds.upper, type, {});
+  return condition;
+}
+
 }  // namespace
 
 bool is_partition_table(std::string_view parent_name, const TableDefinition& parent,
@@ -71,7 +81,7 @@ Result<std::shared_ptr<const TableDefinition>> define_partition_table(const Tabl
   const TableDefinition& definition = *parent.definition;
   const DataType type = definition.get_column(definition.partition_column).type;
   return define_selection(definition, std::string(name),
-                          make_bounds_condition(parent.partitions[*index], type));
+                          make_bounds_condition(parent.partitions, *index, type));
 }
 
 std::shared_ptr<const TableDefinition> define_only_parent(const TableDefinition& parent) {
@@ -98,6 +108,7 @@ std::shared_ptr<const TableVersion> hide_other_partitions(const TableVersion& pa
 
 std::string format_bounds(const Partition& partition, const DataType& type,
                           const FormatOptions& options) {
+  if (partition.is_default()) return "DEFAULT";
   const auto format_value = [&](std::string_view key) { return format_bound(key, type, options); };
   if (!partition.list_values.empty()) {
     return fmt::format(
@@ -109,14 +120,25 @@ std::string format_bounds(const Partition& partition, const DataType& type,
                      bounds.upper ? format_value(*bounds.upper) : "MAXVALUE");
 }
 
-std::string make_bounds_condition(const Partition& partition, const DataType& type) {
-  std::string condition = "$1 IS NOT NULL";
-  if (!partition.list_values.empty())
-    return condition + " AND $1 " + format_bounds(partition, type, {});
-  const KeyRange& bounds = partition.bounds;
-  if (!bounds.lower.empty()) condition += " AND $1 >= " + format_bound(bounds.lower, type, {});
-  if (bounds.upper) condition += " AND $1 < " + format_bound(*bounds.upper, type, {});
-  return condition;
+std::string make_bounds_condition(const PartitionMap& partitions, std::size_t index,
+                                  const DataType& type) {
+  if (!partitions.get_view(index).is_default()) return format_condition(partitions[index], type);
+  // Merging keeps the condition short.
+  std::vector<Partition> others;
+  for (std::size_t other = 0; other < partitions.size(); ++other) {
+    if (other == index) continue;
+    Partition next = partitions[other];
+    if (!others.empty() &&
+        (!next.list_values.empty() || others.back().bounds.upper == next.bounds.lower)) {
+      others.back().bounds.upper = next.bounds.upper;
+      std::ranges::move(next.list_values, std::back_inserter(others.back().list_values));
+    } else {
+      others.push_back(std::move(next));
+    }
+  }
+  std::vector<std::string> conditions;
+  for (const Partition& other : others) conditions.push_back(format_condition(other, type));
+  return others.empty() ? "true" : fmt::format("NOT ({})", fmt::join(conditions, " OR "));
 }
 
 }  // namespace fenceline

@@ -45,6 +45,7 @@ std::string format_bounds(const Partition& partition, const DataType& type,
                           const FormatOptions& options);
 
 /// Returns the bounds as a `CheckDefinition::expression` of the partition column.
-std::string make_bounds_condition(const Partition& partition, const DataType& type);
+std::string make_bounds_condition(const PartitionMap& partitions, std::size_t index,
+                                  const DataType& type);
 
 }  // namespace fenceline

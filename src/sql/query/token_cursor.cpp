@@ -145,6 +145,10 @@ std::optional<std::string> TokenCursor::consume_expression() {
   });
 }
 
+std::optional<std::string> TokenCursor::consume_list_item() {
+  return consume_text_until([](const Token& token) { return token.is_symbol(","); });
+}
+
 std::optional<std::string> TokenCursor::consume_query() {
   return consume_text_until([](const Token&) { return false; });
 }

@@ -73,6 +73,8 @@ class TokenCursor {
   std::optional<DataType> consume_data_type();
   /// The text up to a comma, a closing parenthesis or a column constraint outside parentheses.
   std::optional<std::string> consume_expression();
+  /// The text up to a comma or a closing parenthesis outside parentheses.
+  std::optional<std::string> consume_list_item();
   /// The text up to an unmatched closing parenthesis or the end.
   std::optional<std::string> consume_query();
 

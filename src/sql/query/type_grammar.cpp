@@ -24,17 +24,18 @@ constexpr auto kTypeKeywords = std::to_array<std::pair<std::string_view, std::st
     {"smallint", "int2"},
 });
 
-std::optional<std::string> consume_base_name(TokenCursor& cursor) {
-  if (cursor.accept("double", "precision")) return "float8";
-  if (cursor.accept("character", "varying") || cursor.accept("char", "varying")) return "varchar";
+std::optional<TableName> consume_base_name(TokenCursor& cursor) {
+  if (cursor.accept("double", "precision")) return TableName{"", "float8"};
+  if (cursor.accept("character", "varying") || cursor.accept("char", "varying"))
+    return TableName{"", "varchar"};
   for (const auto& [keyword, name] : kTypeKeywords) {
-    if (cursor.accept(keyword)) return std::string(name);
+    if (cursor.accept(keyword)) return TableName{"", std::string(name)};
   }
   std::optional<std::string> name = cursor.consume_identifier();
-  if (!name || !cursor.accept(".")) return name;
-  if (name == "pg_catalog") return cursor.consume_label();
+  if (!name) return std::nullopt;
+  if (!cursor.accept(".")) return TableName{"", *std::move(name)};
   return cursor.consume_label().transform(
-      [&](const std::string& label) { return *name + "." + label; });
+      [&](const std::string& label) { return TableName{*name, label}; });
 }
 
 std::optional<std::vector<std::int64_t>> consume_modifiers(TokenCursor& cursor) {
@@ -68,15 +69,23 @@ bool TokenCursor::has_interval_field() const {
 
 std::optional<TypeSyntax> TokenCursor::consume_type_syntax() {
   const Token& first_token = peek();
-  std::optional<std::string> name = consume_base_name(*this);
+  std::optional<TableName> name = consume_base_name(*this);
   if (!name) return std::nullopt;
+  const std::string_view name_text(first_token.text.begin(), position[-1].text.end());
   std::optional<std::vector<std::int64_t>> modifiers = consume_modifiers(*this);
   if (!modifiers) return std::nullopt;
-  TypeSyntax type{*std::move(name), *std::move(modifiers)};
+  TypeSyntax type{std::move(name->name),
+                  *std::move(modifiers),
+                  false,
+                  std::move(name->schema),
+                  static_cast<std::size_t>(name_text.begin() - sql_.begin()),
+                  name_text.size()};
   if (type.name == "float") {
     Result<std::string> float_name = get_float_name(type.modifiers);
     if (!float_name) return fail(std::move(float_name).error(), first_token);
     type = {*std::move(float_name)};
+  } else if (type.name == "bpchar" && type.modifiers.empty()) {
+    if (first_token.is_keyword("char") || first_token.is_keyword("character")) type.modifiers = {1};
   } else if (type.name == "timestamp" || type.name == "time") {
     if (!accept("without", "time", "zone") && accept("with", "time", "zone")) type.name += "tz";
   } else if (type.name == "interval" && has_interval_field()) {

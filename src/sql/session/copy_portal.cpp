@@ -137,8 +137,20 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context_, copy_.table));
     const TableEntry* entry =
         copy_.query.empty() && !parent ? find_table(context_, copy_.table) : nullptr;
+    if (parent && copy_.query.empty()) CO_RETURN_IF_ERROR(co_await list_partition_columns(*parent));
     Task<Status> start = entry ? start_table_output(*entry) : start_query_output();
     co_return co_await std::move(start);
+  }
+
+  /// Unlike `SELECT *`, COPY omits generated columns.
+  Task<Status> list_partition_columns(const TableName& parent) {
+    CO_ASSIGN_OR_RETURN(const auto table,
+                        co_await load_version(context_, *find_table(context_, parent)));
+    CO_ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy_, *table->definition));
+    copy_.columns.clear();
+    for (const std::size_t index : indexes)
+      copy_.columns.push_back(table->definition->columns[index].name);
+    co_return Status();
   }
 
   Task<Status> start_table_output(const TableEntry& entry) {
@@ -147,6 +159,7 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
       CO_RETURN_IF_ERROR(
           co_await check_definition_current(context_, copy_.table, kSelectPrivilege));
     CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(context_, entry));
+    if (table->definition->user_type) co_return make_undefined_table_error(copy_.table);
     const TableDefinition& definition = *table->definition;
     if (!definition.is_table())
       co_return make_error(

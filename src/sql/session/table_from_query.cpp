@@ -28,8 +28,9 @@ Task<Result<ddl::Statement>> describe_new_table(SessionState& session,
   for (const ResultColumn& column : query->result_columns) {
     const std::size_t index = table.elements.size();
     table.elements.emplace_back(ddl::ColumnSpecification{
-        index < command.columns.size() ? command.columns[index] : column.name,
-        apply_type_modifier(dialect::get_base_type(column.type), column.type_modifier)});
+        .name = index < command.columns.size() ? command.columns[index] : column.name,
+        .resolved_type =
+            apply_type_modifier(dialect::get_base_type(column.type), column.type_modifier)});
   }
   co_return table;
 }

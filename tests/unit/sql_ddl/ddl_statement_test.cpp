@@ -24,10 +24,10 @@ TEST(DdlStatement, parses_columns_constraints_and_partitioning) {
   EXPECT_EQ(table.name, (TableName{"s", "T"}));
   EXPECT_EQ(table.partition_method, PartitionMethod::kList);
   const auto& first = std::get<ColumnSpecification>(table.elements.at(0));
-  EXPECT_EQ(first.type, (DataType{TypeId::kNumeric, 18, 4}));
+  EXPECT_EQ(expect_ok(resolve_type(first.type)), (DataType{TypeId::kNumeric, 18, 4}));
   EXPECT_THAT(first.default_expressions, ElementsAre("round(1.5, 0) + 1"));
   EXPECT_EQ(first.constraints.at(0).kind, Constraint::Kind::kNotNull);
-  EXPECT_EQ(std::get<ColumnSpecification>(table.elements.at(1)).type.id, TypeId::kTimestampTz);
+  EXPECT_EQ(std::get<ColumnSpecification>(table.elements.at(1)).type.name, "timestamptz");
   EXPECT_THAT(std::get<Constraint>(table.elements.at(2)).columns, ElementsAre("a", "b"));
 }
 
@@ -91,7 +91,7 @@ TEST(DdlStatement, names_each_unsupported_feature) {
       {"CREATE UNIQUE INDEX CONCURRENTLY ON t (a)", "UNIQUE INDEX"},
       {"CREATE INDEX ON t (lower(a))", "expression"},
       {"CREATE MATERIALIZED VIEW v AS SELECT 1", "VIEW"},
-      {"ALTER TABLE t ALTER a TYPE text", "TYPE"},
+      {"ALTER TABLE t ALTER a TYPE text COLLATE c", "COLLATE"},
       {"ALTER TABLE t ADD PRIMARY KEY USING INDEX i", "USING INDEX"},
       {"GRANT SELECT ON t TO u WITH GRANT OPTION", "GRANT OPTION"},
   };

@@ -28,7 +28,7 @@ TEST(TokenCursor, resolves_each_spelling_of_a_type) {
       {"float", "double precision"},
       {"float(24)", "real"},
       {"char varying(5)", "character varying(5)"},
-      {"char", "character"},
+      {"char", "character(1)"},
       {"\"char\"", "\"char\""},
       {"timestamp(6) with time zone", "timestamp with time zone"},
       {"time without time zone", "time without time zone"},

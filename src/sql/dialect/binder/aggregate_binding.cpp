@@ -28,7 +28,7 @@ constexpr auto kDeclarations = std::to_array<Declarations>({
     {"min max",
      "(numeric) numeric; (float4) float4; (float8) float8; (oid) oid; (text) text; (bytea) bytea; "
      "(date) date; (time) time; (timestamp) timestamp; (timestamptz) timestamptz; "
-     "(interval) interval; (bpchar) bpchar; (any[]) any[]"},
+     "(interval) interval; (bpchar) bpchar; (inet) inet; (any[]) any[]"},
     {"bool_and bool_or every", "(bool) bool"},
     {"any_value mode", "(any) any; (any[]) any[]"},
     {"array_agg", "(any) any[]"},
@@ -134,6 +134,8 @@ DataType resolve_call(Binder& binder, std::string_view name, const Function& fun
                       BoundList& arguments) {
   const TypeList types = get_types(arguments);
   if (name == "json_object_agg" && types.size() == 2) return kJsonType;
+  if ((name == "min" || name == "max") && types.size() == 1 && has_id(types[0], TypeId::kEnum))
+    return types[0];
   if (name == "array_agg" && types.size() == 1) get_array_type(types[0]);
   const auto has_array = [](const auto& list) {
     return std::ranges::any_of(list, &DataType::is_array);

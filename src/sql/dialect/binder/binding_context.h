@@ -92,6 +92,8 @@ struct BindingContext {
   std::size_t max_cost = kMaxBindingCost;
   /// Like `resolve_relation`, for a name with an AS OF clause. May be empty.
   std::function<Result<Relation>(TableName)> resolve_past_relation;
+  /// Returns the relation of an enum type or a domain. May be empty.
+  std::function<Result<TableDependency>(TableName)> resolve_user_type;
   /// Whether to fill in `BoundStatement::names`.
   bool records_names = false;
 };

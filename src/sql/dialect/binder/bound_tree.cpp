@@ -144,6 +144,7 @@ std::vector<TableDependency> BoundStatement::get_table_dependencies() const {
   for (const Relation* relation : relations) {
     if (relation->table) dependencies.push_back(*relation->table);
   }
+  for (const TypeReference& type : user_types) dependencies.push_back(type.relation);
   return dependencies;
 }
 

@@ -292,9 +292,19 @@ struct BoundChange {
   std::vector<std::size_t> conflict_columns;
   /// With `conflict_columns`, each CHECK constraint of the target, for the proposed row.
   std::vector<Bound> proposed_row_checks;
-  /// Names the row after the change, which `returning` reads.
+  /// Names the row after the change, which `generated_values` and `returning` read.
   SourceId new_source = 0;
+  /// The index and the value of each generated column. They replace those of every `new_row`.
+  std::vector<std::pair<std::size_t, Bound>> generated_values;
   std::vector<BoundOutput> returning;
+};
+
+/// A cast to an enum type or a domain.
+struct TypeReference {
+  TableDependency relation;
+  /// As in `TypeSyntax`. The size is 0 within a view.
+  std::size_t name_offset = 0;
+  std::size_t name_size = 0;
 };
 
 struct BoundStatement {
@@ -303,7 +313,7 @@ struct BoundStatement {
     return query != nullptr ? query->get_columns() : change->returning;
   }
   std::vector<ResultColumn> get_result_columns() const;
-  /// The stored tables, once for each reference and each further privilege.
+  /// The stored tables, once for each reference and each further privilege, and then `user_types`.
   std::vector<TableDependency> get_table_dependencies() const;
   /// An estimate, in bytes.
   std::size_t get_memory_size() const;
@@ -332,6 +342,7 @@ struct BoundStatement {
   /// The second argument of a bound sequence function is an index in this list. An empty name
   /// stands for the value of the first argument.
   std::vector<SequenceReference> sequences;
+  std::vector<TypeReference> user_types;
   /// Null without `BindingContext::records_names`.
   const RecordedNames* names = nullptr;
   SourceId source_count = 0;

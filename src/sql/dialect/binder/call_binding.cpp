@@ -1,11 +1,26 @@
 #include <algorithm>
 #include <ranges>
 
+#include "schema/array_text.h"
 #include "sql/dialect/binder/binding.h"
 #include "sql/dialect/functions/function_catalog.h"
 
 namespace fenceline::dialect {
 namespace {
+
+/// A function whose result is that of a function of `json`, as `jsonb`.
+struct JsonbFunction {
+  std::string_view name;
+  std::string_view json_name;
+};
+
+constexpr auto kJsonbFunctions = std::to_array<JsonbFunction>({
+    {"jsonb_agg", "json_agg"},
+    {"jsonb_build_array", "json_build_array"},
+    {"jsonb_build_object", "json_build_object"},
+    {"jsonb_object_agg", "json_object_agg"},
+    {"to_jsonb", "to_json"},
+});
 
 Bound make_generic_call(Binder& binder, std::string_view name, const DataType& type,
                         std::span<const Bound> arguments) {
@@ -59,6 +74,13 @@ Bound call_conditional(Binder& binder, std::string_view name, BoundList& argumen
 /// Binds the functions that accept arguments of any type. Returns null for another `name`.
 Bound call_variadic(Binder& binder, std::string_view name, BoundList& arguments) {
   const std::size_t count = arguments.size();
+  if (name == "enum_range" && count == 1 && has_id(arguments[0]->type, TypeId::kEnum) &&
+      arguments[0]->kind == BoundKind::kConstant) {
+    const std::vector<std::string>& labels = arguments[0]->type.enum_type->labels;
+    return binder.create_constant(
+        get_array_type(arguments[0]->type),
+        join_array_text(std::vector<ArrayElement>(labels.begin(), labels.end())));
+  }
   if (name == "pg_typeof" && count == 1) {
     // Keeps the argument, which may be an aggregate or return a set.
     const Bound type_name =
@@ -113,7 +135,8 @@ void cast_text_operands(Binder& binder, std::string_view name, std::span<Bound> 
     const TypeList types = get_types(arguments);
     const bool has_text = std::ranges::any_of(types, is_string) ||
                           (std::ranges::any_of(types, is_unknown) &&
-                           !std::ranges::contains(types, TypeId::kBytea, &DataType::id));
+                           !std::ranges::contains(types, TypeId::kBytea, &DataType::id) &&
+                           !std::ranges::contains(types, kJsonbType));
     if (!has_text || std::ranges::any_of(types, &DataType::is_array)) return;
   } else if (name != "quote_literal" && name != "quote_nullable") {
     return;
@@ -122,10 +145,16 @@ void cast_text_operands(Binder& binder, std::string_view name, std::span<Bound> 
     argument = coerce(binder, argument, kTextType, CastContext::kAssignment);
 }
 
-/// Binds the scalar functions that produce `json`. Returns null for another `call`.
+/// Binds the scalar functions that produce `json` or `jsonb`. Returns null for another `call`.
 Bound bind_json_call(const Expression& call, Scope& scope) {
   const std::string_view name = call.text;
   const std::span<const Expression> operands = call.arguments;
+  if (const auto* alias = std::ranges::find(kJsonbFunctions, name, &JsonbFunction::name);
+      alias != kJsonbFunctions.end()) {
+    Expression json_call = call;
+    json_call.text = alias->json_name;
+    return coerce(scope.binder, bind_call(json_call, scope), kJsonbType, CastContext::kExplicit);
+  }
   BoundList arguments;
   if (name == "json_build_object" && operands.size() % 2 == 0) {
     arguments = bind_json_members(operands, scope);
@@ -174,7 +203,7 @@ BoundList bind_json_members(std::span<const Expression> members, Scope& scope) {
   for (; !members.empty(); members = members.subspan(2)) {
     const Bound key = resolve_unknown(scope.binder, bind_expression(members[0], scope));
     arguments.insert(arguments.end(), {key, bind_json_operand(members[1], scope)});
-    if (key->type.is_array || key->type == kJsonType) {
+    if (key->type.is_array || key->type == kJsonType || key->type == kJsonbType) {
       throw_error(ErrorCode::kInvalidParameterValue,
                   "key value must be scalar, not array, composite, or json");
     }
@@ -224,7 +253,7 @@ Bound bind_call(const Expression& call, Scope& scope) {
       takes_sequence(name) ? bind_sequence_call(call, scope) : bind_json_call(call, scope);
   if (result == nullptr)
     result = call_function(scope.binder, name, bind_call_arguments(call, scope));
-  if (call.clauses != nullptr) {
+  if (call.clauses != nullptr && name != "jsonb_agg" && name != "jsonb_object_agg") {
     throw_error_at(call.position, ErrorCode::kWrongObjectType,
                    "{} is not an aggregate function or a window function", name);
   }

@@ -63,6 +63,8 @@ class ChangeBinder {
     change_.target = binder_.arena.create_object(
         BoundFrom{.source = binder_.create_source(), .relation = &relation_});
     tables_ = {make_target_table(change_.target->source)};
+    change_.new_source = binder_.create_source();
+    if (statement_.kind != RelationUse::kDelete) bind_generated_values();
     if (statement_.kind == RelationUse::kInsert) {
       bind_insert();
       if (statement_.on_conflict) bind_conflict_clause(*statement_.on_conflict);
@@ -124,6 +126,18 @@ class ChangeBinder {
     return coerce(binder_, value, column.type, CastContext::kAssignment);
   }
 
+  void bind_generated_values() {
+    for (const auto& [index, column] : std::views::enumerate(get_definition().columns)) {
+      if (!column.is_generated()) continue;
+      Scope scope{.binder = binder_, .tables = {make_target_table(change_.new_source)}};
+      const std::string_view text =
+          binder_.scratch.copy_text(format_generation(get_definition(), column));
+      binder_.add_cost(text.size());
+      const Bound value = bind_expression(parse_stored_expression(text, binder_.scratch), scope);
+      change_.generated_values.emplace_back(index, coerce_to_column(value, index));
+    }
+  }
+
   IdentityKind get_identity(std::size_t index) const {
     return relation_.table ? relation_.table->definition->columns[index].identity
                            : IdentityKind::kNone;
@@ -132,6 +146,11 @@ class ChangeBinder {
   /// For a value other than DEFAULT in the column `index`. Returns false if the default replaces
   /// it.
   bool accepts_given_value(std::size_t index, IdentityOverride clause) const {
+    if (relation_.table && get_definition().columns[index].is_generated()) {
+      throw_error(ErrorCode::kGeneratedAlways,
+                  "column \"{}\" is a generated column; its only value is DEFAULT",
+                  relation_.columns[index].name);
+    }
     if (get_identity(index) == IdentityKind::kAlways && clause == IdentityOverride::kNone) {
       throw_error(ErrorCode::kGeneratedAlways,
                   "column \"{}\" is GENERATED ALWAYS AS IDENTITY; use DEFAULT, or INSERT with "
@@ -346,9 +365,8 @@ class ChangeBinder {
   void bind_proposed_row_checks() {
     Scope scope = outer_.make_child(std::array{make_target_table(change_.excluded_source)},
                                     Clause::kRowChange);
-    for (const CheckDefinition& check : get_definition().checks) {
-      const std::string_view text =
-          binder_.scratch.copy_text(format_check(get_definition(), check));
+    for (const RowCheck& check : list_row_checks("", get_definition())) {
+      const std::string_view text = binder_.scratch.copy_text(check.condition);
       binder_.add_cost(text.size());
       change_.proposed_row_checks.push_back(bind_condition(
           parse_stored_expression(text, binder_.scratch), scope, Clause::kWhere, "CHECK"));
@@ -396,7 +414,7 @@ class ChangeBinder {
       old_source = change_.target->source;
     Scope scope = outer_.make_child(tables_, Clause::kRowChange);
     if (statement_.kind != RelationUse::kDelete) {
-      new_source = change_.new_source = binder_.create_source();
+      new_source = change_.new_source;
       scope.tables[0] = make_target_table(change_.new_source);
     }
     const std::array versions{make_row_version("old", old_source),

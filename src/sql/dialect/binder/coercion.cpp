@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "sql/dialect/binder/binder.h"
 #include "sql/dialect/binder/binding.h"
@@ -34,10 +33,6 @@ Bound assign_type(Binder& binder, Bound value, const DataType& target) {
   if (!parsed && target != get_base_type(target))
     return assign_type(binder, value, get_base_type(target));
   if (!parsed) throw_error_at(value->position, parsed.error().code, "{}", parsed.error().message);
-  if (has_id(target, kJson) && !nlohmann::json::accept(text)) {
-    throw_error_at(value->position, ErrorCode::kInvalidTextRepresentation,
-                   "invalid input syntax for type json");
-  }
   const Bound constant = binder.create_constant(target, *std::move(parsed), value->position);
   if (target.id == kDate || target.id == kTimestamp || target.id == kTimestampTz)
     binder.statement.datetime_literals.push_back(constant);
@@ -72,7 +67,7 @@ Bound coerce(Binder& binder, Bound value, const DataType& target, CastContext co
     throw_error_at(value->position, ErrorCode::kCannotCoerce, "cannot cast type {} to {}",
                    get_base_type(value->type), get_base_type(target));
   }
-  if (has_id(value->type, kBpchar) && is_string(target))
+  if (has_id(value->type, kBpchar) && is_string(target) && target.id != kBpchar)
     return coerce(binder, remove_padding(binder, value), target, context);
   if (value->kind == BoundKind::kConstant) {
     if (std::optional<Value> folded = fold_cast(*value, target))

@@ -5,6 +5,7 @@
 #include "schema/number_text.h"
 #include "schema/object_identifier.h"
 #include "sql/dialect/binder/binding.h"
+#include "sql/dialect/binder/user_type_binding.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -74,6 +75,14 @@ Bound bind_subscript(const Expression& expression, Scope& scope) {
   Binder& binder = scope.binder;
   BoundList operands = bind_expressions(expression.arguments, scope);
   const bool is_slice = operands.size() == 3;
+  if (operands[0]->type == kJsonbType && !is_slice) {
+    const Bound step =
+        coerce(binder, operands[1], kTextType,
+               is_integer(operands[1]->type) ? CastContext::kAssignment : CastContext::kImplicit);
+    return call_function(binder, "#>",
+                         {operands[0], binder.create_node(BoundKind::kArray,
+                                                          get_array_type(kTextType), {&step, 1})});
+  }
   if (expression.arguments[0].kind == kSubscript)
     throw_unsupported("a repeated subscript", expression.position);
   if (has_id(operands[0]->type, TypeId::kName) && !is_slice &&
@@ -103,21 +112,21 @@ Bound bind_cast(const Expression& expression, Scope& scope) {
   Binder& binder = scope.binder;
   const Expression& operand = expression.arguments[0];
   const TypeSyntax& syntax = *expression.type;
-  const bool rounds_fraction =
-      syntax.name.starts_with("time") && syntax.modifiers.size() == 1 && !syntax.is_array;
-  const DataType type =
-      get_or_throw(rounds_fraction ? resolve_type({syntax.name}) : resolve_type(syntax));
+  const bool rounds_fraction = syntax.name.starts_with("time") && syntax.modifiers.size() == 1 &&
+                               !syntax.is_array && !names_user_type(syntax);
+  const ColumnDefinition target =
+      resolve_cast_type(binder, rounds_fraction ? TypeSyntax{syntax.name} : syntax);
+  const DataType& type = target.type;
   if (is_oid_alias(type))
     return call_function(binder, syntax.name, {bind_expression(operand, scope)});
-  const bool is_json_literal = has_id(type, TypeId::kJson) && operand.kind == kString;
-  if (type.id == TypeId::kBpchar || (type.id == TypeId::kJson && !is_json_literal) ||
-      type.id == TypeId::kUnknown) {
+  if (type.id == TypeId::kUnknown) {
     throw_unsupported(fmt::format("a cast to {}", type), expression.position);
   }
   Bound value = operand.kind == kArray && type.is_array
                     ? bind_array(operand, scope, get_element_type(type))
                     : bind_expression(operand, scope);
   value = coerce(binder, value, type, CastContext::kExplicit);
+  if (target.domain != nullptr) value = check_domain_value(binder, value, *target.domain);
   if (!rounds_fraction) return binder.copy_with_modifier(value, get_type_modifier(type));
   const std::int64_t digit_count = syntax.modifiers[0];
   return binder.create_node(

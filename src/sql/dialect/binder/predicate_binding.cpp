@@ -40,6 +40,22 @@ Bound coerce_for_comparison(Binder& binder, Bound value, const DataType& type) {
                              : result;
 }
 
+/// If one of the strings `values` is a char(n), makes all text with that padding, and returns true.
+/// A column then stays unchanged, so that its key or index applies.
+bool pad_operands(Binder& binder, Row& values) {
+  const auto* padded = std::ranges::find_if(values, [](Bound value) {
+    return has_id(value->type, TypeId::kBpchar) && value->type.max_length != 0;
+  });
+  if (padded == values.end()) return false;
+  const DataType type = (*padded)->type;
+  const Bound length = binder.create_constant(kIntegerType, std::int64_t{type.max_length});
+  for (Bound& value : values) {
+    const Bound text = cast_with_padding(binder, value);
+    value = value->type == type ? text : call_function(binder, ".set_padding", {text, length});
+  }
+  return true;
+}
+
 /// Makes a node of `kind` that compares the first of `values` with the others.
 Bound compare_values(Binder& binder, BoundKind kind, std::string_view name, Row values) {
   const DataType type = choose_comparison_type(values, name);
@@ -49,6 +65,8 @@ Bound compare_values(Binder& binder, BoundKind kind, std::string_view name, Row 
   // The operators of `character` ignore trailing spaces. Those of text take precedence.
   const bool ignores_padding =
       has_operand(TypeId::kBpchar) && !has_operand(TypeId::kText) && !has_operand(TypeId::kName);
+  if (ignores_padding && (name == "=" || name == "<>") && pad_operands(binder, values))
+    return binder.create_node(kind, kBooleanType, values, name);
   for (Bound& value : values) {
     // PostgreSQL casts the items of an IN list, unless there is only one.
     const bool is_list_item = values.size() > 2 && &value != values.data();
@@ -244,7 +262,8 @@ Bound compare_with_array(BoundKind kind, const Expression& expression, Bound val
   Bound array = bind_expression(expression.arguments[1], scope);
   if (is_vector(array->type)) array = call_function(binder, "unnest", {array});
   if (is_unknown(array->type)) {
-    const bool is_text = is_unknown(value->type) || is_string(value->type);
+    const bool is_text =
+        is_unknown(value->type) || (is_string(value->type) && value->type.id != TypeId::kBpchar);
     array = coerce(binder, array, get_array_type(is_text ? kTextType : get_base_type(value->type)));
   }
   if (!array->type.is_array) {

@@ -37,7 +37,15 @@ bool is_preferred(const DataType& type) {
 std::optional<CastContext> find_scalar_cast(const DataType& source, const DataType& target) {
   using enum CastContext;
   const auto is_pair = [&](TypeId from, TypeId to) { return source.id == from && target.id == to; };
+  if (source.enum_type != nullptr && target.enum_type != nullptr) {
+    if (source.enum_type->oid != target.enum_type->oid) return std::nullopt;
+    // A former version of a table can have an earlier version of the type.
+    return source.enum_type->labels.size() <= target.enum_type->labels.size() ? kImplicit
+                                                                              : kAssignment;
+  }
   if (source.id == target.id) return kImplicit;
+  if (is_pair(kJson, kJsonb) || is_pair(kJsonb, kJson)) return kAssignment;
+  if (source.id == kJsonb && (is_number_type(target.id) || target.id == kBoolean)) return kExplicit;
   for (const auto types :
        {std::span<const TypeId>(kNumberTypes), std::span<const TypeId>(kDateTypes)}) {
     const auto from = std::ranges::find(types, source.id);
@@ -191,6 +199,7 @@ bool can_cast(const DataType& source, const DataType& target, CastContext contex
 bool converts_through_text(const DataType& source, const DataType& target) {
   return !source.is_array && !target.is_array &&
          ((is_text_type(source.id) && is_text_type(target.id)) ||
+          ((is_text_type(source.id) || source.id == kBpchar) && target.id == kBpchar) ||
           (is_exact_number_type(source.id) && is_number_type(target.id)));
 }
 

@@ -19,13 +19,14 @@ inline constexpr DataType kDoubleType{TypeId::kDouble};
 inline constexpr DataType kNumericType{TypeId::kNumeric};
 inline constexpr DataType kTextType{TypeId::kText};
 inline constexpr DataType kJsonType{TypeId::kJson};
+inline constexpr DataType kJsonbType{TypeId::kJsonb};
 
 using TypeList = absl::InlinedVector<DataType, 4>;
 using Candidates = absl::InlinedVector<const FunctionSignature*, 32>;
 
 /// Removes the precision, scale and length.
 inline DataType get_base_type(const DataType& type) {
-  return {.id = type.id, .is_array = type.is_array};
+  return {.id = type.id, .is_array = type.is_array, .enum_type = type.enum_type};
 }
 /// Throws kFeatureNotSupported if `type` is an array already.
 DataType get_array_type(DataType type);

@@ -28,22 +28,19 @@ void add_array_functions(FunctionRegistry& registry) {
   for (const std::string_view name : {"||", "array_prepend"}) {
     registry.add_sql(fmt::format("{}(any, any[]) any[]", name), "list_concat([{0}], {1})");
   }
-  // Equal numerics or intervals can differ in their representation, so these are not polymorphic.
-  for (const std::string_view type : {"int2", "int4", "int8", "oid", "text", "date", "uuid"}) {
-    registry.add_sql(fmt::format("array_position({0}[], {0}) int4", type),
-                     "list_position({0}, {1})");
-    registry.add_sql(fmt::format("array_remove({0}[], {0}) {0}[]", type),
-                     // A lambda can read no outer column, so the arguments are passed as a row.
-                     "list_transform([row({0}, {1})], lambda operands: list_filter(operands[1], "
-                     "lambda element: element IS DISTINCT FROM operands[2]))[1]");
-    registry.add_sql(fmt::format("&&({0}[], {0}[]) bool", type), "list_has_any({0}, {1})");
-    registry.add_sql(fmt::format("@>({0}[], {0}[]) bool", type),
-                     "(list_has_all({0}, {1}) = (list_position({1}, NULL) IS NULL) AND "
-                     "list_has_all({0}, {1}))");
-    registry.add_sql(fmt::format("<@({0}[], {0}[]) bool", type),
-                     "(list_has_all({1}, {0}) = (list_position({0}, NULL) IS NULL) AND "
-                     "list_has_all({1}, {0}))");
-  }
+  // `specialize_array_search` completes these.
+  registry.add_sql("array_position(any[], any) int4", "list_position({0}, {1})");
+  registry.add_sql("array_remove(any[], any) any[]",
+                   // A lambda can read no outer column, so the arguments are passed as a row.
+                   "list_transform([row({0}, {1})], lambda operands: list_filter(operands[1], "
+                   "lambda element: element IS DISTINCT FROM operands[2]))[1]");
+  registry.add_sql("&&(any[], any[]) bool", "list_has_any({0}, {1})");
+  registry.add_sql(
+      "@>(any[], any[]) bool",
+      "(list_has_all({0}, {1}) = (list_position({1}, NULL) IS NULL) AND list_has_all({0}, {1}))");
+  registry.add_sql(
+      "<@(any[], any[]) bool",
+      "(list_has_all({1}, {0}) = (list_position({0}, NULL) IS NULL) AND list_has_all({1}, {0}))");
 }
 
 }  // namespace fenceline::dialect

@@ -36,6 +36,8 @@ inline bool is_volatile_function(std::string_view name) {
 inline bool returns_set(std::string_view name) {
   return name == "generate_series" || name == "generate_subscripts" || name == "unnest" ||
          name == "string_to_table" || name == "regexp_split_to_table" ||
+         (name.starts_with("json") &&
+          (name.contains("_array_elements") || name.ends_with("_keys"))) ||
          name == "pg_partition_ancestors" || name == "information_schema._pg_expandarray";
 }
 

@@ -58,12 +58,13 @@ const FunctionRegistry& get_function_registry() {
   static const FunctionRegistry kRegistry = [] {
     FunctionRegistry registry;
     for (const auto add_functions :
-         {add_array_functions, add_binary_string_functions, add_catalog_type_functions,
-          add_datetime_arithmetic, add_datetime_conversions, add_datetime_field_functions,
-          add_datetime_formatting, add_datetime_parsing, add_float_functions, add_integer_functions,
-          add_json_functions, add_number_formatting, add_numeric_functions,
-          add_numeric_power_functions, add_pattern_functions, add_percentile_functions,
-          add_string_functions}) {
+         {add_array_functions,         add_binary_string_functions, add_catalog_type_functions,
+          add_datetime_arithmetic,     add_datetime_conversions,    add_datetime_field_functions,
+          add_datetime_formatting,     add_datetime_parsing,        add_float_functions,
+          add_inet_functions,          add_integer_functions,       add_json_functions,
+          add_json_operators,          add_number_formatting,       add_numeric_functions,
+          add_numeric_power_functions, add_pattern_functions,       add_percentile_functions,
+          add_string_functions,        add_user_type_functions}) {
       add_functions(registry);
     }
     return registry;

@@ -118,13 +118,16 @@ void add_datetime_field_functions(FunctionRegistry& registry);
 void add_datetime_formatting(FunctionRegistry& registry);
 void add_datetime_parsing(FunctionRegistry& registry);
 void add_float_functions(FunctionRegistry& registry);
+void add_inet_functions(FunctionRegistry& registry);
 void add_integer_functions(FunctionRegistry& registry);
 void add_json_functions(FunctionRegistry& registry);
+void add_json_operators(FunctionRegistry& registry);
 void add_number_formatting(FunctionRegistry& registry);
 void add_numeric_functions(FunctionRegistry& registry);
 void add_numeric_power_functions(FunctionRegistry& registry);
 void add_pattern_functions(FunctionRegistry& registry);
 void add_percentile_functions(FunctionRegistry& registry);
 void add_string_functions(FunctionRegistry& registry);
+void add_user_type_functions(FunctionRegistry& registry);
 
 }  // namespace fenceline::dialect

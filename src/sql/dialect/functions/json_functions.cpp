@@ -1,25 +1,10 @@
 // The JSON text of strings and timestamps.
 
+#include "schema/json_text.h"
 #include "sql/dialect/functions/function_registry.h"
 
 namespace fenceline::dialect {
 namespace {
-
-std::string quote_json_string(std::string_view text) {
-  constexpr std::string_view kEscapedCharacters = "\"\\\b\f\n\r\t";
-  constexpr std::string_view kEscapeLetters = "\"\\bfnrt";
-  std::string json = "\"";
-  for (const char character : text) {
-    if (const std::size_t index = kEscapedCharacters.find(character); index != text.npos) {
-      json += {'\\', kEscapeLetters[index]};
-    } else if (static_cast<unsigned char>(character) < ' ') {
-      json += fmt::format("\\u{:04x}", int{character});
-    } else {
-      json += character;
-    }
-  }
-  return json + '"';
-}
 
 /// Converts the output text of a timestamp to ISO 8601, where an offset always has minutes.
 std::string format_json_timestamp(std::string_view output_text) {

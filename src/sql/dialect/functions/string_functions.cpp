@@ -300,6 +300,14 @@ void add_building_functions(FunctionRegistry& registry) {
 }  // namespace
 
 void add_string_functions(FunctionRegistry& registry) {
+  // Makes `text` comparable with a char(length). Unlike a cast, it truncates only spaces.
+  registry.add(".set_padding", [](std::string_view text, std::int32_t length) {
+    text = text.substr(0, text.find_last_not_of(' ') + 1);
+    const auto space_count =
+        static_cast<std::size_t>(std::max<std::int64_t>(length - count_characters(text), 0));
+    check_result_length(space_count);
+    return std::string(text).append(space_count, ' ');
+  });
   add_substring_functions(registry);
   add_building_functions(registry);
   for (const Text name : {"length", "char_length", "character_length"}) {

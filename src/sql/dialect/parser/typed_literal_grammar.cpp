@@ -8,7 +8,7 @@ namespace {
 
 /// Whether a type name and a string follow.
 bool has_typed_literal(const QueryCursor& cursor) {
-  std::size_t distance = cursor.matches("pg_catalog") && cursor.matches(".", 1) ? 3 : 1;
+  std::size_t distance = cursor.matches(".", 1) ? 3 : 1;
   if (cursor.matches_any({"precision", "varying"}, distance)) ++distance;
   if (cursor.matches("(", distance)) {
     do {
@@ -40,7 +40,11 @@ std::string_view apply_interval_field(QueryCursor& cursor, std::string_view text
 
 std::optional<Expression> parse_typed_literal(QueryCursor& cursor) {
   if (!has_typed_literal(cursor)) return std::nullopt;
+  const bool has_length = cursor.matches("(", 1);
   const TypeSyntax* type = cursor.take_type();
+  // Unlike in a cast, CHAR does not mean CHAR(1).
+  if (type->name == "bpchar" && !has_length)
+    type = cursor.arena.create_object(TypeSyntax{type->name});
   const std::uint32_t position = cursor.get_byte_position();
   if (cursor.peek().kind != TokenKind::kString) cursor.throw_syntax_error();
   std::string_view text = cursor.take_text();

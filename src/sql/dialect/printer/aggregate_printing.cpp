@@ -192,6 +192,11 @@ TypedSql AggregateCall::print_regression() const {
   return make_duckdb_cast(fmt::format("coalesce({}, 0)", result), kBigintType);
 }
 
+/// Whether min and max of `type` choose by the sort key, for lack of an aggregate of their own.
+bool has_keyed_extremum(const DataType& type) {
+  return type.id == kBpchar || type.id == kEnum || type.id == kInet;
+}
+
 TypedSql AggregateCall::print_extremum() const {
   const TypedSql& value = arguments_[0];
   const DataType& type = value.type;
@@ -206,7 +211,7 @@ TypedSql AggregateCall::print_extremum() const {
   if (!needs_sort_key(value.type) && !has_ordered_floats)
     return {apply(name_, value.sql), value.type};
   if (type.is_array) throw_unsupported(fmt::format("{}({})", name_, type));
-  if (type.id == kBpchar) {
+  if (has_keyed_extremum(type)) {
     return {
         apply(fmt::format("arg_{}", name_), fmt::format("{}, {}", value.sql, make_sort_key(value))),
         type};
@@ -232,8 +237,7 @@ TypedSql AggregateCall::print_ordered_set() {
   order_sql_ = " ORDER BY " +
                format_sort_key({make_sort_key(value), key.is_descending, key.has_nulls_first});
   if (name_ == "mode") {
-    if (needs_sort_key(value.type))
-      throw_unsupported("mode of an interval or a numeric of varying scale");
+    if (needs_sort_key(value.type)) throw_unsupported(fmt::format("mode({})", value.type));
     if (!is_float_type(value.type.id) || value.type.is_array)
       return {apply("mode", value.sql), value.type};
     // DuckDB counts each NaN as another value, so a second call counts texts. Adding 0 makes -0 0.
@@ -268,8 +272,14 @@ TypedSql AggregateCall::print_call() {
   }
   if (name_ == "min" || name_ == "max") return print_extremum();
   if (clauses_.is_distinct && needs_sort_key(value.type)) {
-    throw_unsupported(
-        fmt::format("{}(DISTINCT) of an interval or a numeric of varying scale", name_));
+    if (name_ != "array_agg" || !clauses_.order_by.empty() || value.is_volatile ||
+        !has_physical_equality(value.type))
+      throw_unsupported(fmt::format("this form of {}(DISTINCT {})", name_, value.type));
+    order_sql_ = " ORDER BY " + value.sql;
+    const TypedSql values{apply("list", value.sql), get_array_type(value.type)};
+    return make_duckdb_cast(fmt::format("list_select({}, list_grade_up({}, 'ASC', 'NULLS LAST'))",
+                                        values.sql, make_sort_key(values)),
+                            values.type);
   }
   if (name_ == "sum") return print_sum(value);
   if (name_ == "avg") return print_average();
@@ -289,7 +299,7 @@ TypedSql AggregateCall::print_call() {
 
 bool repeats_volatile_input(const BoundExpression& call) {
   if (!call.flags.is_volatile) return false;
-  if (call.name == "min" || call.name == "max") return call.type.id == kBpchar;
+  if (call.name == "min" || call.name == "max") return has_keyed_extremum(call.type);
   return call.call->window ? call.name == "avg" : call.name == "mode";
 }
 

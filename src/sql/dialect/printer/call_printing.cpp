@@ -108,10 +108,29 @@ TypedSql expand_call(const Overload& overload, std::vector<TypedSql>& arguments,
   });
 }
 
+/// Makes a function that searches an array compare its elements as PostgreSQL does.
+void specialize_array_search(std::string_view name, std::span<TypedSql> arguments) {
+  constexpr std::array<std::string_view, 5> kNames{"&&", "@>", "<@", "array_position",
+                                                   "array_remove"};
+  if (!std::ranges::contains(kNames, name) || !arguments[0].type.is_array) return;
+  const DataType type = get_element_type(arguments[0].type);
+  if (needs_sort_key(type) ? has_physical_equality(type)
+                           : !is_float_type(type.id) && type != kJsonType)
+    return;
+  if (!needs_sort_key(type) || name == "array_remove")
+    throw_unsupported(fmt::format("{} on {}[]", name, type));
+  for (TypedSql& argument : arguments) {
+    argument = {.sql = make_sort_key({argument.sql, argument.type}),
+                .type = {.id = TypeId::kBytea, .is_array = argument.type.is_array},
+                .is_volatile = argument.is_volatile};
+  }
+}
+
 TypedSql call_overload(const Overload& overload, std::vector<TypedSql> arguments) {
   if (auto result = specialize_call(*overload.signature, arguments)) return *std::move(result);
   for (std::size_t index = 0; index < arguments.size(); ++index)
     arguments[index] = convert(std::move(arguments[index]), overload.get_argument_type(index));
+  specialize_array_search(overload.signature->name, arguments);
   const TypedSql result = expand_call(overload, arguments);
   return result.type.is_array ? make_duckdb_cast(result.sql, result.type) : result;
 }

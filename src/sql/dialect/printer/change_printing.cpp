@@ -28,7 +28,11 @@ class ChangePrinter {
     kind == RelationUse::kInsert  ? print_insert()
     : kind == RelationUse::kMerge ? print_merge()
                                   : print_update_or_delete();
-    if (!change_.conflict_columns.empty()) resolve_conflicts(*change_.on_conflict);
+    compute_generated_columns();
+    if (!change_.conflict_columns.empty()) {
+      resolve_conflicts(*change_.on_conflict);
+      if (change_.on_conflict->kind) compute_generated_columns();
+    }
     Row returned;
     if (!change_.returning.empty()) {
       // RETURNING reads the result of an inner query, so that a volatile value is computed once.
@@ -66,6 +70,22 @@ class ChangePrinter {
     source_sql_ = source.sql;
   }
 
+  /// Gives each value the representation of its column: a numeric may have become a decimal.
+  Row print_new_row(const BoundAction& action) {
+    Row row;
+    for (const Bound value : action.new_row)
+      row.push_back(convert(print_expression(value, printer_), value->type));
+    return row;
+  }
+
+  void compute_generated_columns() {
+    if (change_.generated_values.empty()) return;
+    nest_source();
+    printer_.sources[change_.new_source].columns = new_row_;
+    for (const auto& [index, value] : change_.generated_values)
+      new_row_[index] = convert(print_expression(value, printer_), value->type);
+  }
+
   /// Returns the scan of the target, and sets `row_id_`.
   std::string print_target() {
     std::string sql = print_from({&change_.target, 1}, printer_);
@@ -79,7 +99,7 @@ class ChangePrinter {
     PrintedSource& source = printer_.sources[item.source];
     source = make_source(print_query(*item.subquery, printer_), printer_);
     source_sql_ = std::move(source.sql);
-    new_row_ = print_expressions(change_.actions[0].new_row, printer_);
+    new_row_ = print_new_row(change_.actions[0]);
     source.columns.clear();
   }
 
@@ -113,7 +133,7 @@ class ChangePrinter {
       source_sql_ += " WHERE " + std::exchange(choice_, {})[0].sql;
     }
     for (const BoundFrom* item : change_.assigned_subqueries) print_assigned_subquery(*item);
-    new_row_ = print_expressions(change_.actions[0].new_row, printer_);
+    new_row_ = print_new_row(change_.actions[0]);
   }
 
   /// Returns the columns of `row` that ON CONFLICT compares, with commas between them.
@@ -155,14 +175,12 @@ class ChangePrinter {
                              add_subject(std::unexpected(error), {.column = column.name}).error()));
     }
     printer_.sources[change_.excluded_source].columns = new_row_;
-    for (const auto& [check, condition] :
-         std::views::zip(table->definition->checks, change_.proposed_row_checks)) {
+    for (const auto& [check, condition] : std::views::zip(
+             list_row_checks(table->name.name, *table->definition), change_.proposed_row_checks)) {
       const TypedSql holds = make_duckdb_cast(
           fmt::format("coalesce({}, true)", print_expression(condition, printer_).sql),
           kBigintType);
-      branches += fmt::format(
-          " WHEN {} = 0 THEN false",
-          make_minimum_check(holds, 1, make_check_error(table->name.name, check).error()));
+      branches += fmt::format(" WHEN {} = 0 THEN false", make_minimum_check(holds, 1, check.error));
     }
     return branches.empty() ? "" : fmt::format(" WHERE CASE{} ELSE true END", branches);
   }
@@ -208,9 +226,9 @@ class ChangePrinter {
     }
     source_sql_ += fmt::format(" {} {}", action.condition != nullptr ? "QUALIFY" : "WHERE",
                                make_first_change_check(number));
-    for (const auto& [column, updated] : std::views::zip(new_row_, action.new_row)) {
+    for (const auto& [column, updated] : std::views::zip(new_row_, print_new_row(action))) {
       column = make_sql(column.type, "CASE WHEN {} THEN {} ELSE {} END", is_new, column.sql,
-                        print_expression(updated, printer_).sql);
+                        updated.sql);
     }
   }
 
@@ -251,7 +269,7 @@ class ChangePrinter {
     new_row_.push_back({"false", kBooleanType});
     for (const auto& [index, action] : std::views::enumerate(change_.actions)) {
       if (action.new_row.empty()) continue;
-      Row replacements = print_expressions(action.new_row, printer_);
+      Row replacements = print_new_row(action);
       replacements.push_back({"true", kBooleanType});
       for (const auto& [column, replacement] : std::views::zip(new_row_, replacements)) {
         column = make_sql(column.type, "CASE WHEN {} = {} THEN {} ELSE {} END", choice, index,

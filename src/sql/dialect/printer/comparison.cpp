@@ -47,7 +47,8 @@ TypedSql compare_with_bounds(std::string_view name, const TypedSql& column, cons
 }  // namespace
 
 bool needs_sort_key(const DataType& type) {
-  return (type.id == kNumeric && type.precision == 0) || type.id == kInterval || type.id == kBpchar;
+  return (type.id == kNumeric && type.precision == 0) || type.id == kInterval ||
+         type.id == kBpchar || type.id == kEnum || type.id == kInet || type.id == kJsonb;
 }
 
 std::string make_sort_key(const TypedSql& value) {
@@ -60,11 +61,18 @@ std::string make_sort_key(const TypedSql& value) {
         .sql;
   }
   if (value.type.id == kBpchar) return fmt::format("encode({})", remove_padding(value).sql);
+  if (value.type.id == kEnum)
+    return fmt::format("pg_enum_key({}, {})", value.sql, format_enum_labels(value.type));
   return fmt::format("pg_{}_key({})", describe_type(value.type.id).internal_name, value.sql);
 }
 
-std::vector<TypedSql> make_comparison_keys(std::vector<TypedSql> values) {
+std::vector<TypedSql> make_comparison_keys(std::vector<TypedSql> values, std::string_view name) {
   DataType type = get_base_type(values[0].type);
+  // A scan can prune only by a column itself.
+  if ((name == "=" || name == "<>") && needs_sort_key(type) && has_physical_equality(type)) {
+    for (TypedSql& value : values) value = {std::move(value.sql), kTextType};
+    return values;
+  }
   if (type == kNumericType) {
     for (TypedSql& value : values) value = TypedSql(get_fastest_form(value));
     type = find_common_decimal(get_types(values)).value_or(kNumericType);
@@ -86,7 +94,8 @@ TypedSql make_comparison(std::string_view name, TypedSql left, TypedSql right) {
     if (name != "=" && name != "<>") mirrored[0] = name[0] == '<' ? '>' : '<';
     return compare_with_bounds(mirrored, right, *bounds);
   }
-  const std::vector<TypedSql> keys = make_comparison_keys({std::move(left), std::move(right)});
+  const std::vector<TypedSql> keys =
+      make_comparison_keys({std::move(left), std::move(right)}, name);
   return make_sql(kBooleanType, "({} {} {})", keys[0].sql, name, keys[1].sql);
 }
 

@@ -15,8 +15,9 @@ bool needs_sort_key(const DataType& type);
 /// Returns an expression that DuckDB sorts and groups as PostgreSQL does `value`.
 std::string make_sort_key(const TypedSql& value);
 
-/// Returns keys of one DuckDB type by which `values`, of one bound type, compare.
-std::vector<TypedSql> make_comparison_keys(std::vector<TypedSql> values);
+/// Returns keys of one DuckDB type by which `values`, of one bound type, compare with the operator
+/// `name`.
+std::vector<TypedSql> make_comparison_keys(std::vector<TypedSql> values, std::string_view name);
 
 /// `name` is a comparison operator. The operands have one bound type, or are a date and a constant
 /// timestamp.

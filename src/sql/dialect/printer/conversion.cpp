@@ -17,12 +17,15 @@ TypedSql convert_to_string(TypedSql value, const DataType& target, CastContext c
   const bool may_exceed_length =
       target.max_length != 0 &&
       (value.type.max_length == 0 || value.type.max_length > target.max_length);
+  if (has_id(value.type, kInet)) value = make_sql(kTextType, "pg_inet_text({})", value.sql);
   value = value.type == kBooleanType ? make_duckdb_cast(value.sql, kTextType)
                                      : make_output_text(std::move(value));
   if (may_exceed_length && context == CastContext::kExplicit) {
-    return make_sql(target, "pg_truncate_text({}, {})", value.sql, target.max_length);
+    value = make_sql(target, "pg_truncate_text({}, {})", value.sql, target.max_length);
+    if (target.id != kBpchar) return value;
   }
-  if (may_exceed_length || target.id == kName || target.id == kChar)
+  if (may_exceed_length || (target.id == kBpchar && target.max_length != 0) || target.id == kName ||
+      target.id == kChar)
     return make_input(value, target);
   return {std::move(value.sql), target};
 }
@@ -50,15 +53,27 @@ TypedSql convert_numeric(const TypedSql& value, const DataType& target) {
   return make_input(make_output_text(value), target);
 }
 
+/// `value` is a string, or has another version of the enum type.
+TypedSql convert_to_enum(const TypedSql& value, const DataType& target) {
+  if (target.is_array) return convert(make_input(value, get_array_type(kTextType)), target);
+  return make_sql(target, "pg_enum_input({}, {}, {})", value.sql, format_enum_labels(target),
+                  quote_string(target.enum_type->name.name));
+}
+
 TypedSql convert_value(TypedSql value, const DataType& target, CastContext context) {
   const DataType source = value.type;
   if (source.is_array && target.is_array) {
     return transform_elements(value, [&](TypedSql element) {
-      return convert(remove_padding(std::move(element)), get_element_type(target), context);
+      if (target.id != kBpchar) element = remove_padding(std::move(element));
+      return convert(std::move(element), get_element_type(target), context);
     });
   }
   if (is_string(target)) return convert_to_string(std::move(value), target, context);
-  if (is_string(source)) return make_input(value, target);
+  if (target.id == kEnum) return convert_to_enum(value, target);
+  if (is_string(source) || source.id == kJson) return make_input(value, target);
+  if (target.id == kJson) return {value.sql, target};
+  if (source.id == kJsonb && target.id != kBoolean)
+    return convert(call_cast_function(value, kNumericType), target, context);
   if (is_oid_alias(source))
     return make_duckdb_cast(fmt::format("pg_alias_oid({})", value.sql), target);
   if (value.literal && (target.id == kNumeric || (is_integer(source) && is_integer(target)))) {

@@ -24,9 +24,10 @@ TypedSql convert_to_json(TypedSql value) {
   const TypeId id = value.type.id;
   if (value.type.is_array)
     return join_elements("[", transform_elements(value, convert_to_json).sql, ",", "]");
-  if (id == kJson) return value;
+  if (id == kJson || id == kJsonb) return {value.sql, kJsonType};
   if (is_catalog_type(value.type))
     throw_unsupported(fmt::format("conversion of {} to JSON", value.type));
+  if (id == kInet) value = make_output_text(std::move(value));
   const std::string text = convert(std::move(value), kTextType, CastContext::kAssignment).sql;
   if (id == kBoolean || is_exact_number_type(id)) return {text, kJsonType};
   const bool is_timestamp = id == kTimestamp || id == kTimestampTz;

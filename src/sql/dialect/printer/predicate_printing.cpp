@@ -24,7 +24,7 @@ TypedSql print_comparison(std::string_view name, const BoundExpression& node, Pr
 TypedSql compare_volatile_fields(std::string_view name, const BoundExpression& fields,
                                  const TypedSql& tie_result, Printer& printer) {
   const std::vector<TypedSql> keys =
-      make_comparison_keys(print_expressions(fields.arguments, printer));
+      make_comparison_keys(print_expressions(fields.arguments, printer), name);
   TypedSql operands =
       make_sql(kTextType, "row({}, {}, {})", keys[0].sql, keys[1].sql, tie_result.sql);
   operands.is_volatile = true;
@@ -54,7 +54,7 @@ TypedSql print_row_comparison(const BoundExpression& node, Printer& printer) {
 }
 
 std::vector<TypedSql> print_keys(const BoundExpression& node, Printer& printer) {
-  return make_comparison_keys(print_expressions(node.arguments, printer));
+  return make_comparison_keys(print_expressions(node.arguments, printer), node.name);
 }
 
 /// Prints a kAny, kAll or kSubquery whose argument reads the rows of its subquery.

@@ -144,7 +144,7 @@ PrintedQuery convert_columns(const PrintedQuery& query, std::span<const DataType
   if (std::ranges::equal(query.columns, types, {}, &TypedSql::type)) return query;
   PrintedSource source = make_source(query, printer);
   for (const auto& [column, type] : std::views::zip(source.columns, types))
-    column = convert(column.type == type ? column : remove_padding(column), type);
+    column = convert(column.type.id == type.id ? column : remove_padding(column), type);
   return select_from(source.columns, source.sql);
 }
 

@@ -52,6 +52,11 @@ TypedSql make_duckdb_cast(std::string_view sql, const DataType& type) {
   return make_sql(type, "CAST({} AS {})", sql, get_duckdb_type_name(type));
 }
 
+std::string format_enum_labels(const DataType& type) {
+  const std::vector<std::string>& labels = type.enum_type->labels;
+  return quote_string(join_array_text(std::vector<ArrayElement>(labels.begin(), labels.end())));
+}
+
 TypedSql make_input(const TypedSql& text, const DataType& type) {
   TypedSql result = make_sql(type, "pg_input({}, {})", text.sql, encode_type(type));
   if (text.type == kTextType) result.input_text = text.input_text;

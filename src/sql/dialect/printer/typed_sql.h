@@ -82,6 +82,8 @@ std::string quote_string(std::string_view text);
 /// DuckDB's DECIMAL or list functions also needs it: with a constant NULL argument, its result has
 /// no type.
 TypedSql make_duckdb_cast(std::string_view sql, const DataType& type);
+/// Returns the labels of the enum `type`, as the enum functions take them.
+std::string format_enum_labels(const DataType& type);
 /// Reads `text` with the input function of `type`.
 TypedSql make_input(const TypedSql& text, const DataType& type);
 TypedSql make_constant(const DataType& type, const Value& value);

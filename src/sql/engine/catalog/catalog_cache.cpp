@@ -36,9 +36,9 @@ Task<Status> load_summary(const StatementContext& context, const TableEntry& ent
     if (is_partition_table(entry.name.name, table, partition.name)) {
       const DataType type = table.get_column(table.partition_column).type;
       const Partition copy = partition.copy_partition();
-      summary.partition_tables.emplace_back(copy.name,
-                                            "FOR VALUES " + format_bounds(copy, type, {}),
-                                            make_bounds_condition(copy, type));
+      summary.partition_tables.emplace_back(
+          copy.name, (copy.is_default() ? "" : "FOR VALUES ") + format_bounds(copy, type, {}),
+          make_bounds_condition(version->partitions, index, type));
     }
   }
   for (const ColumnId column : version->definition->get_indexed_columns()) {

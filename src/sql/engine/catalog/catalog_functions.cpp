@@ -60,20 +60,47 @@ Value find_regclass(Call call) {
   return relation != nullptr ? make_regclass(call, *relation) : Value();
 }
 
-Value make_regtype(Oid oid) {
-  const std::optional<DataType> type = find_type_by_oid(oid);
-  return make_oid_alias(oid, type ? format_as(*type) : "");
+bool is_visible_type(Call call, const UserType& type) {
+  return names_user_type({type.name.name}) &&
+         call.objects->find_user_type(TableName{"", type.name.name}) == &type;
+}
+
+/// Returns an empty name if there is no such type.
+std::string find_type_name(Call call, Oid oid) {
+  if (const std::optional<DataType> type = find_type_by_oid(oid)) return format_as(*type);
+  const UserType* type = call.objects->find_user_type(oid);
+  if (type == nullptr) return "";
+  return (is_visible_type(call, *type) ? quote_identifier(type->name.name)
+                                       : quote_qualified_name(type->name)) +
+         (oid == type->oid ? "" : "[]");
+}
+
+Value make_regtype(Call call, Oid oid) { return make_oid_alias(oid, find_type_name(call, oid)); }
+
+Result<Oid> parse_type_name(Call call) {
+  ASSIGN_OR_RETURN(const TypeSyntax syntax,
+                   parse_name(call.get_text(0), &TokenCursor::consume_type_syntax));
+  const UserType* type = names_user_type(syntax)
+                             ? call.objects->find_user_type(TableName{syntax.schema, syntax.name})
+                             : nullptr;
+  if (type != nullptr) return type->oid + (syntax.is_array ? 1 : 0);
+  return resolve_type(syntax).transform(get_type_oid);
+}
+
+Value check_type_visibility(Call call) {
+  if (const UserType* type = call.objects->find_user_type(call.get_oid(0)))
+    return make_boolean(is_visible_type(call, *type));
+  return find_type_by_oid(call.get_oid(0)) ? make_boolean(true) : Value();
 }
 
 Value cast_to_regtype(Call call) {
-  if (const std::optional<Oid> oid = find_oid_argument(call)) return make_regtype(*oid);
-  return make_regtype(
-      get_type_oid(get_or_throw(parse_name(call.get_text(0), &TokenCursor::consume_data_type))));
+  if (const std::optional<Oid> oid = find_oid_argument(call)) return make_regtype(call, *oid);
+  return make_regtype(call, get_or_throw(parse_type_name(call)));
 }
 
 Value find_regtype(Call call) {
-  const Result<DataType> type = parse_name(call.get_text(0), &TokenCursor::consume_data_type);
-  return type ? make_regtype(get_type_oid(*type)) : Value();
+  const Result<Oid> oid = parse_type_name(call);
+  return oid ? make_regtype(call, *oid) : Value();
 }
 
 Value cast_to_regnamespace(Call call) {
@@ -112,9 +139,13 @@ Value find_regproc(Call call) {
 Value format_type(Call call) {
   if (is_null(call.arguments[0])) return Null();
   const std::optional<DataType> type = find_type_by_oid(call.get_oid(0));
+  if (call.objects->find_user_type(call.get_oid(0)) != nullptr)
+    return find_type_name(call, call.get_oid(0));
   if (!type) return call.get_oid(0) == 0 ? "-" : "???";
   if (is_null(call.arguments[1])) return format_as(*type);
   const auto modifier = static_cast<std::int32_t>(call.get_integer(1));
+  // `character` would mean `character(1)`.
+  if (type->id == TypeId::kBpchar && modifier < 0) return type->is_array ? "bpchar[]" : "bpchar";
   const DataType modified = apply_type_modifier(*type, modifier);
   if (modifier < 0 || get_type_modifier(modified) == modifier) return format_as(modified);
   throw_error(ErrorCode::kFeatureNotSupported, "modifier {} of type {} is not supported", modifier,
@@ -305,8 +336,7 @@ std::vector<SessionFunction> declare_catalog_functions() {
       {"pg_partition_ancestors(oid) regclass[]", list_ancestors},
       {"pg_get_userbyid(oid) name", find_user_name},
       {"pg_table_is_visible(oid) bool", check_table_visibility},
-      {"pg_type_is_visible(oid) bool",
-       [](Call call) { return find_type_by_oid(call.get_oid(0)) ? make_boolean(true) : Value(); }},
+      {"pg_type_is_visible(oid) bool", check_type_visibility},
       {"pg_collation_is_visible(oid) bool",
        [](Call call) {
          const Oid oid = call.get_oid(0);

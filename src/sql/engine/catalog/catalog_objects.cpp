@@ -15,8 +15,6 @@
 namespace fenceline {
 namespace {
 
-/// Some clients read an OID as a signed integer.
-constexpr Oid kAssignedOidCount = (Oid{1} << 31) - kFirstAssignedOid;
 constexpr Oid kPublicSchemaOid = 2200;
 
 std::string_view find_name(const std::map<std::string, Oid, std::less<>>& objects, Oid oid) {
@@ -66,12 +64,14 @@ class ObjectCollector {
     const TableEntry& entry = summary.entry;
     const TableDefinition& definition = *summary.definition;
     const auto owner = objects_->user_names.find(definition.owner);
+    const Oid owner_oid = owner == objects_->user_names.end() ? kFirstSuperuserOid
+                                                              : objects_->users.at(owner->second);
+    if (definition.user_type != nullptr)
+      return add_type({definition.user_type, owner_oid, definition.comment});
     CatalogRelation& table =
         add_relation({assign_oid(fmt::format("table {}", entry.id.value)), entry.name,
                       definition.sequence ? RelationKind::kSequence : RelationKind::kTable,
-                      owner == objects_->user_names.end() ? kFirstSuperuserOid
-                                                          : objects_->users.at(owner->second),
-                      definition.columns, summary.definition, summary_index});
+                      owner_oid, definition.columns, summary.definition, summary_index});
     if (definition.view) table.kind = RelationKind::kView;
     table.comment = definition.comment;
     objects_->relations_by_id[entry.id] = &table;
@@ -93,6 +93,7 @@ class ObjectCollector {
 
   /// Follows `add_table` for all tables, whose names take precedence.
   void add_partition_tables(const TableSummary& summary) {
+    if (!summary.definition->is_table()) return;
     CatalogRelation& parent = objects_->relations.at(summary.entry.name);
     parent.has_partitions &=
         std::ranges::none_of(summary.partition_tables, [&](const PartitionSummary& partition) {
@@ -169,6 +170,17 @@ class ObjectCollector {
     return choose_oid(identity, [&](Oid oid) { return used_oids_.insert(oid).second; });
   }
 
+  void add_type(CatalogType added) {
+    const UserType* type = objects_->types_by_oid[added.definition->oid] = added.definition;
+
+    for (const CheckDefinition& check : type->checks)
+      objects_->domain_checks[assign_oid(fmt::format("check {} {}", type->oid, check.name))] = {
+          type, &check};
+    for (const std::string& label : type->labels)
+      added.label_oids.push_back(assign_oid(fmt::format("label {} {}", type->oid, label)));
+    objects_->types[type->name] = std::move(added);
+  }
+
   CatalogRelation& add_relation(CatalogRelation relation) {
     CatalogRelation& added = objects_->relations[relation.name];
     added = std::move(relation);
@@ -229,10 +241,25 @@ const CatalogRelation* CatalogObjects::find_relation(TableId id) const {
   return relation == relations_by_id.end() ? nullptr : relation->second;
 }
 
+const UserType* CatalogObjects::find_user_type(Oid oid) const {
+  const auto type = types_by_oid.find(oid & ~Oid{1});
+  return type == types_by_oid.end() ? nullptr : type->second;
+}
+
+const UserType* CatalogObjects::find_user_type(const TableName& name) const {
+  for (const std::string& schema :
+       name.schema.empty() ? std::span(search_path) : std::span(&name.schema, 1)) {
+    if (const auto type = types.find({schema, name.name}); type != types.end())
+      return type->second.definition;
+  }
+  return nullptr;
+}
+
 const std::map<Oid, CatalogConstraint>& CatalogObjects::get_constraints() const {
   std::call_once(constraints_flag_, [&] {
     const auto is_unused = [&](Oid oid) {
-      return !relations_by_oid.contains(oid) && !constraints_.contains(oid);
+      return !relations_by_oid.contains(oid) && !constraints_.contains(oid) &&
+             !domain_checks.contains(oid);
     };
     for (const auto& [name, table] : relations) {
       const CatalogRelation& stored = table.parent != 0 ? *find_relation(table.parent) : table;

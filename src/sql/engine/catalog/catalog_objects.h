@@ -22,8 +22,6 @@ namespace fenceline {
 
 inline constexpr Oid kCatalogSchemaOid = 11;
 inline constexpr Oid kFirstSuperuserOid = 10;
-/// PostgreSQL's FirstNormalObjectId.
-inline constexpr Oid kFirstAssignedOid = 16384;
 
 /// PostgreSQL's `relkind`. pg_class shows 'p' for a kTable with partition tables.
 enum class RelationKind : char { kTable = 'r', kIndex = 'i', kView = 'v', kSequence = 'S' };
@@ -97,6 +95,20 @@ struct CatalogRelation {
   Oid first_default_oid = 0;
 };
 
+/// An enum type or a domain.
+struct CatalogType {
+  const UserType* definition = nullptr;
+  Oid owner = kFirstSuperuserOid;
+  std::string comment;
+  std::vector<Oid> label_oids;
+};
+
+/// A CHECK constraint of a domain.
+struct DomainCheck {
+  const UserType* domain = nullptr;
+  const CheckDefinition* check = nullptr;
+};
+
 struct CatalogConstraint : TableConstraint {
   const CatalogRelation* table = nullptr;
   /// That of `table`, or of its parent.
@@ -129,6 +141,10 @@ struct CatalogObjects {
   bool is_visible(const CatalogRelation& relation) const;
   /// Quoted where necessary, and qualified if `relation` is not visible.
   std::string format_name(const CatalogRelation& relation) const;
+  /// Each returns null if there is no such enum type or domain. `oid` may be that of its array
+  /// type.
+  const UserType* find_user_type(Oid oid) const;
+  const UserType* find_user_type(const TableName& name) const;
   /// Each returns an empty name if there is no such object.
   std::string_view find_schema_name(Oid oid) const;
   std::string_view find_user_name(Oid oid) const;
@@ -142,6 +158,10 @@ struct CatalogObjects {
   std::map<std::string, Oid, std::less<>> users;
   std::map<UserId, std::string> user_names;
   std::map<QualifiedName, CatalogRelation> relations;
+  std::map<QualifiedName, CatalogType> types;
+  std::map<Oid, const UserType*> types_by_oid;
+  std::map<Oid, DomainCheck> domain_checks;
+
   /// Starts with pg_catalog.
   std::vector<std::string> search_path;
   absl::flat_hash_map<Oid, const CatalogRelation*> relations_by_oid;

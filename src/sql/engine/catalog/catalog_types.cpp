@@ -5,7 +5,6 @@
 #include <map>
 #include <ranges>
 
-#include "schema/pg_lsn.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
 
@@ -36,6 +35,8 @@ constexpr auto kTypeProperties = std::to_array<TypeProperties>({
     {kText, 'S', "text", {46, 47, 2414, 2415}},
     {kOid, 'N', "oid", {1798, 1799, 2418, 2419}},
     {kJson, 'U', "json_", {321, 322, 323, 324}},
+    {kJsonb, 'U', "jsonb_", {3806, 3804, 3805, 3803}},
+    {kInet, 'I', "inet_", {910, 911, 2496, 2497}},
     {kReal, 'N', "float4", {200, 201, 2424, 2425}},
     {kDouble, 'N', "float8", {214, 215, 2426, 2427}},
     {kUnknown, 'X', "unknown", {109, 110, 2416, 2417}},
@@ -58,6 +59,7 @@ constexpr auto kTypeProperties = std::to_array<TypeProperties>({
     {kRecord, 'P', "record_", {2290, 2291, 2402, 2403}},
     {kVoid, 'P', "void_", {2298, 2299, 3120, 3121}},
 });
+constexpr TypeProperties kEnumProperties{kEnum, 'E', "enum_", {3506, 3507, 3532, 3533}};
 constexpr TypeProperties kArrayProperties{kUnknown, 'A', "array_", {750, 751, 2400, 2401}};
 
 const std::map<Oid, std::string>& get_function_names() {
@@ -68,6 +70,7 @@ const std::map<Oid, std::string>& get_function_names() {
         names[oid] = fmt::format("{}{}", type.function_prefix, suffix);
     };
     add_functions(kArrayProperties);
+    add_functions(kEnumProperties);
     std::ranges::for_each(kTypeProperties, add_functions);
     return names;
   }();
@@ -80,26 +83,52 @@ void add_function_rows(const ExecutionState&, ViewRows& rows) {
 }
 
 Oid get_element_oid(const DataType& type) {
-  if (type.is_array) return get_type_oid({type.id});
+  if (type.is_array) return get_type_oid(get_element_type(type));
   if (type.id == kName) return get_type_oid({kChar});
   if (type.id == kInt2Vector) return get_type_oid({kSmallint});
   return type.id == kOidVector ? get_type_oid({kOid}) : 0;
 }
 
-void add_type_row(ViewRows& rows, const DataType& type, const TypeProperties& properties) {
+const TypeProperties& get_properties(const DataType& type) {
+  if (type.is_array) return kArrayProperties;
+  return type.id == kEnum ? kEnumProperties
+                          : *std::ranges::find(kTypeProperties, type.id, &TypeProperties::id);
+}
+
+/// `declared` is set for an enum type, its array type, and a domain, whose base `type` is.
+void add_type_row(const CatalogObjects& objects, ViewRows& rows, const DataType& type,
+                  const CatalogType& declared = {}) {
   const TypeDescription& description = describe_type(type.id);
+  const TypeProperties& properties = get_properties(type);
+  const UserType* user_type = declared.definition;
+  const ColumnDefinition* base = user_type && user_type->base ? &*user_type->base : nullptr;
+  const char* kind = type.id == kUnknown || properties.category == 'P' ? "p" : "b";
+  if (user_type != nullptr && !type.is_array) kind = "e";
+  const Value default_expression =
+      base && !base->default_expression.empty() ? base->default_expression : Value();
   const auto get_function = [&](std::size_t index) {
     const Oid oid = properties.function_oids[index];
     return make_oid_alias(oid, find_function_name(oid));
   };
   rows.add_row(
-      {{"oid", get_type_oid(type)},
-       {"typname", fmt::format("{}{}", type.is_array ? "_" : "", description.internal_name)},
+      {{"oid", base ? user_type->oid : get_type_oid(type)},
+       {"typname", fmt::format("{}{}", type.is_array && !base ? "_" : "",
+                               user_type ? user_type->name.name : description.internal_name)},
+       {"typnamespace", user_type ? objects.schemas.at(user_type->name.schema) : kCatalogSchemaOid},
+       {"typowner", declared.owner},
+       {"typnotnull", base && !base->is_nullable},
+       {"typbasetype", base ? get_declared_type_oid(*base) : 0},
+       {"typtypmod", base ? get_declared_modifier(*base) : -1},
+       {"typdefault", default_expression},
+       {"typdefaultbin", default_expression},
        {"typlen", type.is_array ? -1 : description.size},
-       {"typtype", type.id == kUnknown || properties.category == 'P' ? "p" : "b"},
+       {"typtype", base ? "d" : kind},
        {"typcategory", std::string(1, properties.category)},
-       {"typelem", get_element_oid(type)},
-       {"typarray", type.is_array ? 0 : description.array_oid},
+       {"typelem", base ? 0 : get_element_oid(type)},
+       {"typarray",
+        type.is_array || base
+            ? 0
+            : get_type_oid({.id = type.id, .is_array = true, .enum_type = type.enum_type})},
        {"typinput", get_function(0)},
        {"typoutput", get_function(1)},
        {"typreceive", get_function(2)},
@@ -108,11 +137,32 @@ void add_type_row(ViewRows& rows, const DataType& type, const TypeProperties& pr
        {"typcollation", get_collation_oid(type)}});
 }
 
-void add_type_rows(const ExecutionState&, ViewRows& rows) {
+void add_type_rows(const ExecutionState& state, ViewRows& rows) {
+  const CatalogObjects& objects = *state.objects;
   for (const TypeProperties& properties : kTypeProperties) {
-    add_type_row(rows, {properties.id}, properties);
+    add_type_row(objects, rows, {properties.id});
     if (describe_type(properties.id).array_oid != 0)
-      add_type_row(rows, {.id = properties.id, .is_array = true}, kArrayProperties);
+      add_type_row(objects, rows, {.id = properties.id, .is_array = true});
+  }
+  for (const auto& [name, declared] : objects.types) {
+    const UserType* type = declared.definition;
+    add_type_row(objects, rows,
+                 type->base ? type->base->type : DataType{.id = kEnum, .enum_type = type},
+                 declared);
+    if (!type->base)
+      add_type_row(objects, rows, {.id = kEnum, .is_array = true, .enum_type = type}, declared);
+  }
+}
+
+void add_label_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const auto& [name, declared] : state.objects->types) {
+    const UserType* type = declared.definition;
+    for (const auto& [index, oid] : std::views::enumerate(declared.label_oids)) {
+      rows.add_row({{"oid", oid},
+                    {"enumtypid", type->oid},
+                    {"enumsortorder", Value(static_cast<double>(index + 1))},
+                    {"enumlabel", type->labels[index]}});
+    }
   }
 }
 
@@ -124,14 +174,25 @@ void add_collation_rows(const ExecutionState&, ViewRows& rows) {
 void add_operator_class_rows(const ExecutionState&, ViewRows& rows) {
   for (const TypeDescription& description : get_type_descriptions()) {
     const DataType type{description.id};
-    if (type.id != kNumeric && !is_column_type(type)) continue;
+    if (type.id == kJson || !is_column_type(type)) continue;
     rows.add_row({{"oid", get_operator_class_oid(type)},
                   {"opcname", fmt::format("{}_ops", description.internal_name)},
                   {"opcintype", get_type_oid(type)}});
   }
+  rows.add_row({{"oid", get_operator_class_oid({kEnum})},
+                {"opcname", "enum_ops"},
+                {"opcintype", get_type_oid({kEnum})}});
 }
 
 }  // namespace
+
+Oid get_declared_type_oid(const ColumnDefinition& column) {
+  return column.domain ? column.domain->oid : get_type_oid(column.type);
+}
+
+std::int32_t get_declared_modifier(const ColumnDefinition& column) {
+  return column.domain ? -1 : get_type_modifier(column.type);
+}
 
 Oid get_collation_oid(const DataType& type) {
   if (type.id == kName) return kCCollationOid;
@@ -141,12 +202,12 @@ Oid get_collation_oid(const DataType& type) {
 Oid get_operator_class_oid(const DataType& type) {
   // PostgreSQL has no fixed OIDs from here on.
   constexpr Oid kFirstOperatorClassOid = 10000;
-  return kFirstOperatorClassOid + get_type_oid(type);
+  return kFirstOperatorClassOid + std::to_underlying(type.id);
 }
 
 std::string get_storage_code(const DataType& type) {
   if (type.is_array) return "x";
-  if (type.id == kNumeric) return "m";
+  if (type.id == kNumeric || type.id == kInet) return "m";
   return describe_type(type.id).size == -1 && get_element_oid(type) == 0 ? "x" : "p";
 }
 
@@ -165,13 +226,16 @@ std::string_view find_function_name(Oid oid) {
 std::vector<SystemView> declare_type_catalogs() {
   return {
       declare_view(
-          {"pg_catalog", "pg_type"}, 1247,
+          {"pg_catalog", "pg_type"}, kTypeCatalogOid,
           "oid oid, typname name, typnamespace oid=11, typowner oid=10, typlen int2, typtype char, "
           "typcategory char, typisdefined bool=t, typdelim char=,, typrelid oid, typelem oid, "
           "typarray oid, typinput regproc, typoutput regproc, typreceive regproc, typsend regproc, "
           "typstorage char, typnotnull bool, typbasetype oid, "
-          "typtypmod int4=-1, typndims int4, typcollation oid, typdefault text, typacl text[]",
+          "typtypmod int4=-1, typndims int4, typcollation oid, typdefaultbin text, typdefault "
+          "text, typacl text[]",
           add_type_rows),
+      declare_view({"pg_catalog", "pg_enum"}, 3501,
+                   "oid oid, enumtypid oid, enumsortorder float4, enumlabel name", add_label_rows),
       // Drivers join it with pg_type, so it lists the I/O functions of the types.
       declare_view(
           {"pg_catalog", "pg_proc"}, 1255,

@@ -4,13 +4,18 @@
 #include <string_view>
 
 #include "schema/object_identifier.h"
+#include "schema/table_definition.h"
 
 /// The properties of types that only the system catalogs show.
 namespace fenceline {
 
+inline constexpr Oid kTypeCatalogOid = 1247;
 inline constexpr Oid kDefaultCollationOid = 100;
 inline constexpr Oid kCCollationOid = 950;
 
+/// That of its domain, if it has one.
+Oid get_declared_type_oid(const ColumnDefinition& column);
+std::int32_t get_declared_modifier(const ColumnDefinition& column);
 /// Returns 0 for a type that has none.
 Oid get_collation_oid(const DataType& type);
 /// The default B-tree operator class.

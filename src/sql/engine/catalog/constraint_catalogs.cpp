@@ -4,6 +4,7 @@
 
 #include "sql/dialect/check_constraints.h"
 #include "sql/engine/catalog/catalog_objects.h"
+#include "sql/engine/catalog/catalog_types.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/session_functions.h"
 #include "sql/engine/system_views.h"
@@ -24,7 +25,21 @@ const CheckDefinition* find_check(const CatalogConstraint& constraint) {
   return constraint.type == kCheck ? &constraint.definition->checks[constraint.index] : nullptr;
 }
 
+std::string format_domain_check(const DomainCheck& constraint) {
+  return format_check(define_domain_table(*constraint.domain),
+                      {"", constraint.check->expression, {ColumnId{1}}});
+}
+
 void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
+  for (const auto& [oid, constraint] : state.objects->domain_checks) {
+    rows.add_row({{"oid", oid},
+                  {"conname", constraint.check->name},
+                  {"connamespace", state.objects->schemas.at(constraint.domain->name.schema)},
+                  {"contype", "c"},
+                  {"contypid", constraint.domain->oid},
+                  {"connoinherit", false},
+                  {"conbin", fmt::format("({})", format_domain_check(constraint))}});
+  }
   for (const auto& [oid, constraint] : state.objects->get_constraints()) {
     const TableDefinition& table = *constraint.definition;
     const CheckDefinition* check = find_check(constraint);
@@ -66,6 +81,8 @@ void add_description_rows(const ExecutionState& state, ViewRows& rows) {
     add_comment(
         oid, kConstraintCatalogOid, 0,
         constraint.table->parent == 0 ? find_comment(*constraint.definition, constraint) : nullptr);
+  for (const auto& [name, type] : state.objects->types)
+    add_comment(type.definition->oid, kTypeCatalogOid, 0, &type.comment);
   for (const auto& [name, schema] : state.context.authorization->system->schemas)
     add_comment(state.objects->schemas.at(name), kNamespaceCatalogOid, 0, &schema.comment);
 }
@@ -77,6 +94,9 @@ const CatalogConstraint* find_constraint(Call call) {
 
 /// The optional argument omits the inner parentheses of CHECK.
 Value get_constraint_definition(Call call) {
+  if (const auto check = call.objects->domain_checks.find(call.get_oid(0));
+      check != call.objects->domain_checks.end())
+    return fmt::format("CHECK ({})", format_domain_check(check->second));
   const CatalogConstraint* constraint = find_constraint(call);
   if (constraint == nullptr) return Null();
   const TableDefinition& table = *constraint->definition;
@@ -104,6 +124,9 @@ Value get_object_comment(Call call) {
   if (const CatalogConstraint* constraint =
           may_be_in("pg_constraint") ? find_constraint(call) : nullptr)
     return make_comment(find_comment(*constraint->definition, *constraint));
+  if (const UserType* type = call.objects->find_user_type(call.get_oid(0));
+      type != nullptr && type->oid == call.get_oid(0) && may_be_in("pg_type"))
+    return make_comment(&call.objects->types.at(type->name).comment);
   const auto& schemas = call.context.authorization->system->schemas;
   const auto schema = schemas.find(call.objects->find_schema_name(call.get_oid(0)));
   return make_comment(schema != schemas.end() && may_be_in("pg_namespace") ? &schema->second.comment

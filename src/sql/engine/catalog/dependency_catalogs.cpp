@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "sql/engine/catalog/catalog_types.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
 #include "sql/query/sequence_access.h"
@@ -74,6 +75,11 @@ void add_dependency_rows(const ExecutionState& state, ViewRows& rows) {
   const CatalogObjects& objects = *state.objects;
   const ObjectAddress extension{kExtensionCatalogOid, kExtensionOid};
   add_dependency(rows, {kNamespaceCatalogOid, objects.schemas.at(kExtensionName)}, extension, "e");
+  for (const auto& [oid, type] : objects.types_by_oid) {
+    if (const UserType* base =
+            type->base ? objects.find_user_type(get_declared_type_oid(*type->base)) : nullptr)
+      add_dependency(rows, {kTypeCatalogOid, oid}, {kTypeCatalogOid, base->oid});
+  }
   for (const auto& [name, relation] : objects.relations) {
     const ObjectAddress address{kClassCatalogOid, relation.oid};
     if (name.schema == kExtensionName) add_dependency(rows, address, extension, "e");

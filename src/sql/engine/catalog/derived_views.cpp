@@ -24,27 +24,32 @@ constexpr std::string_view kConstraintName =
     "constraint_name";
 
 // A type modifier is the length, or the precision times 65536 plus the scale, plus 4.
+constexpr std::string_view kModifierFields =
+    "(nullif(coalesce(domain_modifier, atttypmod), -1) - 4)";
 constexpr std::string_view kColumnDescription = R"(
     attname AS column_name, attnum::integer AS ordinal_position,
-    pg_get_expr(adbin, adrelid)::varchar AS column_default,
-    CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
-    CASE WHEN attndims > 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END::varchar AS data_type,
-    CASE typname WHEN 'varchar' THEN nullif(atttypmod, -1) - 4 END AS character_maximum_length,
+    CASE attgenerated WHEN '' THEN pg_get_expr(adbin, adrelid) END::varchar AS column_default,
+    CASE WHEN attnotnull OR is_domain_not_null THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
+    CASE WHEN attndims > 0 THEN 'ARRAY' WHEN typtype <> 'b' THEN 'USER-DEFINED'
+         ELSE format_type(t.oid, NULL) END::varchar AS data_type,
+    CASE WHEN typname IN ('varchar', 'bpchar') THEN {0} END AS character_maximum_length,
     CASE typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64
                  WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
-                 WHEN 'numeric' THEN (atttypmod - 4) / 65536 END AS numeric_precision,
+                 WHEN 'numeric' THEN {0} / 65536 END AS numeric_precision,
     CASE WHEN typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2
          WHEN typname = 'numeric' THEN 10 END AS numeric_precision_radix,
     CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0
-         WHEN typname = 'numeric' THEN (atttypmod - 4) % 65536 END AS numeric_scale,
+         WHEN typname = 'numeric' THEN {0} % 65536 END AS numeric_scale,
     CASE WHEN typname = 'date' THEN 0
-         WHEN typname IN ('timestamp', 'timestamptz') THEN 6 END AS datetime_precision,
-    NULL::name AS collation_name, NULL::name AS domain_name, current_database() AS udt_catalog,
-    'pg_catalog'::name AS udt_schema, typname AS udt_name,
+         WHEN typname IN ('time', 'timestamp', 'timestamptz', 'interval') THEN 6 END
+      AS datetime_precision,
+    NULL::name AS collation_name, domain_name, current_database() AS udt_catalog,
+    udt_schema, typname AS udt_name,
     CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END::varchar AS is_identity,
     CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar
       AS identity_generation,
-    'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression,
+    CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END::varchar AS is_generated,
+    CASE attgenerated WHEN 's' THEN adbin END::varchar AS generation_expression,
     CASE WHEN relkind <> 'v' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable)";
 
 }  // namespace
@@ -91,8 +96,16 @@ std::vector<SystemView> declare_derived_views() {
                                                        kTableName))),
       declare_query(
           {"information_schema", "columns"},
-          select_from_accessible(fmt::format("{}, {}", kTableName, kColumnDescription), R"(
-              JOIN pg_attribute ON attrelid = c.oid JOIN pg_type t ON t.oid = atttypid
+          select_from_accessible(
+              fmt::format("{}, {}", kTableName, fmt::format(kColumnDescription, kModifierFields)),
+              R"(
+              JOIN pg_attribute ON attrelid = c.oid
+              LEFT JOIN (SELECT oid AS domain_oid, typname AS domain_name, typbasetype AS base_oid,
+                                typtypmod AS domain_modifier, typnotnull AS is_domain_not_null
+                         FROM pg_type WHERE typtype = 'd') d ON domain_oid = atttypid
+              JOIN pg_type t ON t.oid = coalesce(base_oid, atttypid)
+              JOIN (SELECT oid AS schema_oid, nspname AS udt_schema FROM pg_namespace) s
+                ON schema_oid = typnamespace
               LEFT JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum)")),
       declare_query({"information_schema", "table_constraints"},
                     select_from_accessible(fmt::format(R"(

@@ -2,11 +2,13 @@
 
 #include <ranges>
 
+#include "sql/dialect/check_constraints.h"
 #include "sql/engine/catalog/access_catalogs.h"
 #include "sql/engine/catalog/catalog_types.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
 #include "sql/query/privileges.h"
+#include "sql/query/user_types.h"
 
 namespace fenceline {
 namespace {
@@ -68,7 +70,8 @@ void set_tuple_counts(const ExecutionState& state, const SystemView& view, RowBa
 }
 
 bool has_visible_default(const ColumnDefinition& column) {
-  return !column.default_expression.empty() && column.identity == IdentityKind::kNone;
+  return column.is_generated() || (column.default_expression != get_domain_default(column) &&
+                                   column.identity == IdentityKind::kNone);
 }
 
 void add_attribute_rows(const ExecutionState& state, ViewRows& rows) {
@@ -78,15 +81,16 @@ void add_attribute_rows(const ExecutionState& state, ViewRows& rows) {
       const DataType& type = column.type;
       rows.add_row({{"attrelid", relation.oid},
                     {"attname", column.name},
-                    {"atttypid", get_type_oid(type)},
+                    {"atttypid", get_declared_type_oid(column)},
                     {"attlen", type.is_array ? -1 : describe_type(type.id).size},
                     {"attnum", index + 1},
-                    {"atttypmod", get_type_modifier(type)},
+                    {"atttypmod", get_declared_modifier(column)},
                     {"attndims", type.is_array},
                     {"attstorage", get_storage_code(type)},
                     {"attnotnull", !column.is_nullable},
                     {"atthasdef", has_visible_default(column)},
                     {"attidentity", kIdentityCodes[std::to_underlying(column.identity)]},
+                    {"attgenerated", column.is_generated() ? "s" : ""},
                     {"attcollation", get_collation_oid(type)}});
     }
   }
@@ -96,10 +100,13 @@ void add_default_rows(const ExecutionState& state, ViewRows& rows) {
   for (const CatalogRelation& relation : list_relations(state)) {
     for (const auto& [index, column] : std::views::enumerate(relation.columns)) {
       if (!has_visible_default(column)) continue;
-      rows.add_row({{"oid", relation.first_default_oid + index},
-                    {"adrelid", relation.oid},
-                    {"adnum", index + 1},
-                    {"adbin", column.default_expression}});
+      rows.add_row(
+          {{"oid", relation.first_default_oid + index},
+           {"adrelid", relation.oid},
+           {"adnum", index + 1},
+           {"adbin", column.is_generated()
+                         ? "(" + format_generation({.columns = relation.columns}, column) + ")"
+                         : column.default_expression}});
     }
   }
 }

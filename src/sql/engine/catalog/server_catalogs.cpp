@@ -48,8 +48,6 @@ std::vector<SystemView> declare_empty_catalogs() {
       declare_view({"pg_catalog", "pg_matviews"}, 0,
                    "schemaname name, matviewname name, matviewowner name, tablespace name, "
                    "hasindexes bool, ispopulated bool, definition text"),
-      declare_view({"pg_catalog", "pg_enum"}, 3501,
-                   "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
       declare_view({"pg_catalog", "pg_range"}, 3541,
                    "rngtypid oid, rngsubtype oid, rngmultitypid oid"),
       declare_view({"pg_catalog", "pg_tablespace"}, 1213, "oid oid, spcname name, spcowner oid"),

@@ -40,7 +40,8 @@ std::optional<Comparison> find_comparison(ExpressionType type) {
 }
 
 std::optional<Value> convert_constant(const duckdb::Value& value, const DataType& type) {
-  if (value.type() != to_duckdb_type(type)) return std::nullopt;
+  // An array is stored as text, which DuckDB does not compare.
+  if (type.is_array || value.type() != to_duckdb_type(type)) return std::nullopt;
   return from_duckdb_value(type, value);
 }
 

@@ -37,8 +37,9 @@ bool is_values_insert(const dialect::BoundStatement& statement) {
   const dialect::BoundQuery& values = *change.from[0]->subquery;
   const auto is_simple = [](Bound value) { return find_operand(value) != nullptr; };
   return change.with.empty() && !change.on_conflict && change.returning.empty() &&
-         values.form == dialect::QueryForm::kValues && values.with.empty() &&
-         values.order_by.empty() && values.limit == nullptr && values.offset == nullptr &&
+         change.generated_values.empty() && values.form == dialect::QueryForm::kValues &&
+         values.with.empty() && values.order_by.empty() && values.limit == nullptr &&
+         values.offset == nullptr &&
          std::ranges::all_of(
              change.actions[0].new_row,
              [&](Bound value) { return value->kind == BoundKind::kColumn || is_simple(value); }) &&

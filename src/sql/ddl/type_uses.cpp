@@ -1,0 +1,149 @@
+#include "sql/ddl/type_uses.h"
+
+#include "sql/ddl/sequence_ownership.h"
+#include "sql/query/privileges.h"
+#include "sql/query/table_locking.h"
+#include "sql/query/user_types.h"
+
+namespace fenceline::ddl {
+namespace {
+
+/// No type has this name, so a replacement by it changes exactly what uses a type.
+const UserType kNoType;
+
+std::unexpected<Error> make_undefined_type_error(const TableName& name) {
+  return make_error(ErrorCode::kUndefinedObject, "type \"{}\" does not exist", name);
+}
+
+/// Returns null if there is no such type.
+Task<Result<const UserType*>> lock_used_type(Environment& environment, TableName name) {
+  CO_ASSIGN_OR_RETURN(const auto relation,
+                      co_await lock_relation(environment.context, name, 0, kRowChangeLock));
+  co_return relation ? relation->version->definition->user_type : nullptr;
+}
+
+bool has_all_values(const UserType& type, const UserType& former) {
+  return type.base == former.base && type.checks == former.checks &&
+         std::ranges::all_of(former.labels, [&](const std::string& label) {
+           return std::ranges::contains(type.labels, label);
+         });
+}
+
+Task<Result<const UserType*>> lock_current_version(Environment& environment,
+                                                   const UserType& former) {
+  const TableName name{former.name.schema, former.name.name};
+  CO_ASSIGN_OR_RETURN(const UserType* const named, co_await lock_used_type(environment, name));
+  if (named != nullptr && named->oid == former.oid) co_return named;
+  const RelationFilter is_renamed = [&](const TableDefinition& relation) {
+    return relation.user_type != nullptr && relation.user_type->oid == former.oid;
+  };
+  CO_ASSIGN_OR_RETURN(const auto renamed, co_await find_relations(environment.context, is_renamed));
+  for (const TableId id : renamed) {
+    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment, id));
+    if (relation) co_return relation->version->definition->user_type;
+  }
+  if (named != nullptr && has_all_values(*named, former)) co_return named;
+  co_return make_error(ErrorCode::kUndefinedObject,
+                       "type \"{}\" has been dropped; create it again as it was", name);
+}
+
+Task<Result<std::set<TableId>>> find_type_uses(const StatementContext& context,
+                                               const UserType& type) {
+  const RelationFilter uses_type = [&](const TableDefinition& relation) {
+    TableDefinition changed = relation;
+    replace_user_type(changed, type, kNoType);
+    return changed != relation;
+  };
+  co_return co_await find_relations(context, uses_type);
+}
+
+/// Leaves the columns of a domain that uses `type` to the drop of that domain.
+Task<Status> drop_table_uses(Environment& environment, TableEditor& table, const UserType& type) {
+  const auto names_type = [&](std::string_view expression) {
+    return replace_type_name(expression, type.name, kNoType.name) != expression;
+  };
+  std::erase_if(table.edit_definition().checks,
+                [&](const CheckDefinition& check) { return names_type(check.expression); });
+  std::vector<DropColumn> drops;
+  for (ColumnDefinition& column : table.edit_definition().columns) {
+    if (names_type(column.default_expression)) column.default_expression.clear();
+    if (column.domain == &type || column.type.enum_type == &type ||
+        names_type(column.generation_expression))
+      drops.push_back({column.name, true, true});
+  }
+  for (const DropColumn& drop : drops)
+    CO_RETURN_IF_ERROR(co_await apply_action(environment, table, drop));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<std::optional<TableState>>> lock_owned_type(Environment& environment,
+                                                        const TableName& name, bool if_exists) {
+  CO_ASSIGN_OR_RETURN(auto relation, co_await lock_relation(environment.context, name, kOwnership));
+  if (relation && relation->version->definition->user_type != nullptr) co_return relation;
+  CO_RETURN_IF_ERROR(environment.skip_if(if_exists, make_undefined_type_error(name)));
+  co_return std::nullopt;
+}
+
+Task<Result<ColumnDefinition>> lock_column_type(Environment& environment,
+                                                const TypeSyntax& syntax) {
+  if (!names_user_type(syntax)) {
+    CO_ASSIGN_OR_RETURN(const DataType type, resolve_type(syntax));
+    co_return ColumnDefinition{.type = type};
+  }
+  const TableName name{syntax.schema, syntax.name};
+  CO_ASSIGN_OR_RETURN(const UserType* const type, co_await lock_used_type(environment, name));
+  if (type == nullptr) co_return make_undefined_type_error(name);
+  co_return apply_user_type(syntax, *type);
+}
+
+Task<Status> update_column_types(Environment& environment, TableEditor& table) {
+  for (ColumnDefinition& column : table.edit_definition().columns) {
+    for (const bool is_domain : {true, false}) {
+      const UserType* former = is_domain ? column.domain : column.type.enum_type;
+      if (former == nullptr) continue;
+      CO_ASSIGN_OR_RETURN(const UserType* const current,
+                          co_await lock_current_version(environment, *former));
+      if (current != former) replace_user_type(table.edit_definition(), *former, *current);
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> replace_type_uses(Environment& environment, const UserType& old_type,
+                               const UserType& new_type) {
+  CO_ASSIGN_OR_RETURN(const auto relations, co_await find_type_uses(environment.context, old_type));
+  for (const TableId id : relations) {
+    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment, id));
+    if (!relation) continue;
+    TableEditor editor = environment.make_editor(*relation);
+    replace_user_type(editor.edit_definition(), old_type, new_type);
+    editor.finish();
+  }
+  co_return Status();
+}
+
+Task<Status> drop_type_uses(Environment& environment, const UserType& type, bool is_cascading) {
+  CO_ASSIGN_OR_RETURN(const auto relations, co_await find_type_uses(environment.context, type));
+  for (const TableId id : relations) {
+    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment, id));
+    if (!relation) continue;
+    if (!is_cascading) {
+      co_return make_error(ErrorCode::kDependentObjectsStillExist,
+                           "cannot drop type {} because {} depends on it; use CASCADE",
+                           type.name.name, relation->entry.name.name);
+    }
+    if (!relation->version->definition->is_table()) {
+      const std::set<TableId> dependent{id};
+      CO_RETURN_IF_ERROR(co_await drop_relations(environment, dependent, true));
+      continue;
+    }
+    TableEditor table = environment.make_editor(*relation);
+    CO_RETURN_IF_ERROR(co_await drop_table_uses(environment, table, type));
+    table.finish();
+  }
+  co_return Status();
+}
+
+}  // namespace fenceline::ddl

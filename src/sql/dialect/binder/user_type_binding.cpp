@@ -1,0 +1,51 @@
+#include "sql/dialect/binder/user_type_binding.h"
+
+#include "sql/dialect/binder/binding.h"
+#include "sql/dialect/check_constraints.h"
+#include "sql/dialect/parser/grammar.h"
+#include "sql/query/user_types.h"
+
+namespace fenceline::dialect {
+
+ColumnDefinition resolve_cast_type(Binder& binder, const TypeSyntax& syntax) {
+  if (!binder.context.resolve_user_type || !names_user_type(syntax))
+    return {.type = get_or_throw(resolve_type(syntax))};
+  const TypeReference& reference = binder.statement.user_types.emplace_back(
+      get_or_throw(binder.context.resolve_user_type({syntax.schema, syntax.name})),
+      syntax.name_offset, binder.open_views.empty() ? syntax.name_size : 0);
+  return get_or_throw(apply_user_type(syntax, *reference.relation.definition->user_type));
+}
+
+Bound check_domain_value(Binder& binder, Bound value, const UserType& domain) {
+  const TableDefinition table = define_domain_table(domain);
+  const std::vector<RowCheck> checks = list_row_checks("", table);
+  if (checks.empty()) return value;
+  BoundStatement& statement = binder.statement;
+  const std::size_t literal_count = statement.datetime_literals.size();
+  const std::size_t type_count = statement.user_types.size();
+  const Bound result = binder.evaluate_once(value, [&](Bound operand) {
+    ScopeColumn column{table.columns[0].name, operand};
+    ScopeTable row{.columns = {&column, 1}};
+    Scope scope{.binder = binder, .tables = {&row}};
+    BoundList branches;
+    for (const RowCheck& check : checks) {
+      binder.add_cost(check.condition.size());
+      const Expression syntax =
+          parse_stored_expression(binder.scratch.copy_text(check.condition), binder.scratch);
+      const Bound is_violated = call_function(
+          binder, ".check_domain",
+          {bind_condition(syntax, scope, Clause::kWhere, "CHECK"),
+           binder.create_constant(kIntegerType, std::int64_t{std::to_underlying(check.error.code)}),
+           binder.create_constant(kTextType, check.error.message)});
+      branches.insert(branches.end(), {is_violated, binder.create_constant(operand->type, Null())});
+    }
+    branches.push_back(operand);
+    return make_case(binder, std::move(branches));
+  });
+  // The positions of those of the constraints are not in the statement.
+  statement.datetime_literals.resize(literal_count);
+  statement.user_types.resize(type_count);
+  return result;
+}
+
+}  // namespace fenceline::dialect
