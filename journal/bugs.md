@@ -80,6 +80,15 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | V111 | [A clone shares the counter of a fully reserved sequence](bug-V111-clone-shares-a-sequence-counter.md) | fixed | `tests/cluster/test_restored_sequences.py::test_clone_of_a_fully_reserved_sequence_has_its_own_counter` |
 | V112 | [A copied sequence misses a later RESTART](bug-V112-copied-sequence-misses-a-restart.md) | fixed | `tests/cluster/test_restored_sequences.py::test_restored_sequence_continues_after_a_later_restart` |
 | V131 | [A table's first index merge brought erased keys back](bug-V131-merge-outlasts-vacuum.md) | fixed | `tests/cluster/test_merged_index.py::test_first_merge_keeps_no_key_that_vacuum_full_has_erased` |
+| V141 | [A clone took the name of another table's partition](bug-V141-partition-table-names.md) | fixed | `tests/cluster/test_partition_tables.py::test_no_other_table_takes_the_name_of_a_partition`, `test_restored_partitions_are_tables` |
+| V142 | [Sequence functions ran for other rows than in PostgreSQL](bug-V142-order-of-sequence-calls.md) | fixed | `tests/cluster/test_sequences.py::test_currval_does_not_return_the_value_of_another_row`, `tests/cluster/statement_scripts/sequences.sql` |
+| V143 | [A rolled-back ALTER SEQUENCE made values repeat](bug-V143-rolled-back-direction.md) | fixed | `tests/cluster/test_sequences.py::test_rolled_back_options_repeat_no_value` |
+| V144 | [RESTORE gave defaults the wrong sequence or position](bug-V144-restored-defaults.md) | fixed | `tests/cluster/test_restored_sequences.py` |
+| V145 | [RESTORE PARTITION was refused after SET NOT NULL](bug-V145-restore-after-not-null.md) | fixed | `tests/cluster/test_partition_tables.py::test_restore_of_a_partition_checks_a_later_not_null` |
+| V146 | [LOCK TABLE and LIKE did not find a partition](bug-V146-lock-of-a-partition.md) | fixed | `tests/cluster/test_partition_tables.py::test_lock_and_like_accept_a_partition` |
+| V147 | [An advisory lock did not prevent a lost update after an unknown outcome](bug-V147-advisory-lock-and-late-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_late_commit_fails_a_lock_holder` |
+| V148 | [A change with a subquery found no row after a wait](bug-V148-restart-with-subquery.md) | fixed | `tests/cluster/test_row_locks.py::test_subquery_selects_a_row_after_a_wait` |
+| V149 | [A purge left the rows of a table that ATTACH had rewritten](bug-V149-purge-after-rewriting-attach.md) | fixed | `tests/cluster/test_partition_tables.py::test_purge_ends_the_history_of_a_table_that_attach_has_rewritten` |
 | V51 | [A successor with stalled snapshot writes kept the lease for minutes](bug-V51-stalled-snapshot-keeps-lease.md) | fixed | `tests/faults/test_commit_replacement.py::test_successor_that_cannot_write_a_checkpoint_is_replaced` |
 | V52 | [A stalled truncation blocked commits after a short expiry of the lease](bug-V52-truncation-blocks-commits.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::stalled_truncation_does_not_delay_the_checkpoint_of_a_contested_slot` |
 | V53 | [Throttling by KMS no longer lowered the read rate](bug-V53-kms-throttling-keeps-read-rate.md) | fixed | `tests/unit/object_store/admission_control_test.cpp::reports_throttling_with_status_400` |
