@@ -11,4 +11,4 @@ DuckDB computes a select list before ORDER BY and LIMIT, one call at a time for 
 
 **Rejected.** Evaluating one row at a time needs another vector size in DuckDB. The refusal is decided at run time, because
 a refusal by syntax would also hit the usual statements of one row. Rows that OFFSET skips take no value, unlike in PostgreSQL.
-With a locking clause or WITH TIES, the LIMIT still follows the calls.
+Where the LIMIT cannot precede the calls, as with a locking clause or WITH TIES, the query gets 0A000.

@@ -127,3 +127,19 @@ def test_rolled_back_options_repeat_no_value(cluster):
                     connection.execute(f"SELECT nextval({name})")
                 connection.execute("ROLLBACK")
         assert fetch_values(connection, "altered", 1)[0] > 3
+
+
+def test_no_call_runs_for_a_row_beyond_the_limit(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE SEQUENCE limited; CREATE TABLE picks (id int PRIMARY KEY)")
+        connection.execute("INSERT INTO picks VALUES (5), (6), (7)")
+        for query in (
+            "SELECT setval('limited', id) FROM picks ORDER BY id LIMIT 1 FOR UPDATE",
+            "SELECT setval('limited', id) FROM picks ORDER BY id FETCH FIRST 1 ROW WITH TIES",
+            "SELECT DISTINCT nextval('limited') FROM picks LIMIT 1",
+            "SELECT nextval('limited'), generate_series(1, 3) LIMIT 1",
+            "SELECT id FROM picks WHERE nextval('limited') > 0 LIMIT 1",
+        ):
+            with expect_error("0A000"):
+                connection.execute(query)
+        assert connection.execute("SELECT nextval('limited')").fetchone() == (1,)

@@ -50,6 +50,8 @@ class SelectPrinter {
   std::vector<Bound> find_unrepeatable_outputs() const;
   /// Whether PostgreSQL calls nextval() or setval() of the select list after ORDER BY or LIMIT.
   bool defers_sequence_calls() const;
+  /// Refuses a LIMIT that cannot precede the calls of nextval() and setval().
+  void check_limited_sequence_calls() const;
   /// Sorts and limits the rows in a subquery, which also computes `window_calls`.
   void project_sorted_rows(std::vector<Bound> window_calls);
   void print_outputs();
@@ -202,6 +204,17 @@ bool SelectPrinter::defers_sequence_calls() const {
   return (!query_.order_by.empty() || query_.limit != nullptr) && !query_.from.empty() &&
          !query_.is_distinct && !has_set_returning_calls() &&
          has_output_with_effect(query_, EffectKind::kSequence);
+}
+
+void SelectPrinter::check_limited_sequence_calls() const {
+  if (query_.limit == nullptr || (query_.from.empty() && !has_set_returning_calls())) return;
+  const bool limits_first = defers_sequence_calls() && !locked_source_ && !query_.keeps_ties;
+  if (has_effect(query_.where, EffectKind::kSequence) ||
+      (!limits_first && has_output_with_effect(query_, EffectKind::kSequence))) {
+    throw_error(ErrorCode::kFeatureNotSupported,
+                "this query would call nextval or setval for rows beyond its LIMIT; apply the "
+                "LIMIT in a subquery");
+  }
 }
 
 void SelectPrinter::project_sorted_rows(std::vector<Bound> window_calls) {
@@ -367,6 +380,7 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
   if (projects_groups) project_groups();
   project_window_inputs(window_calls, printer_);
   project_expressions(unrepeatable_outputs, printer_);
+  check_limited_sequence_calls();
   if (defers_sequence_calls()) project_sorted_rows(window_calls);
   LocalizedColumns localized(printer_);
   localize_window_columns(window_calls, localized, printer_);
