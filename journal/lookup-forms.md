@@ -91,3 +91,7 @@ switches in place of 445 and 3.1, before these changes.
 A lookup runs at well under one instruction for each cycle, because each wake-up finds the caches cold. Removed
 instructions therefore gain less than their share. Moving idle connections onto fewer threads was not built: a connection's timers and
 tasks are bound to its loop, and at such rates a replica needs a quarter of a core.
+
+Sleeping before each blocking `epoll_wait`, so that one wake-up finds several events, was tried through a preloaded library, in
+one pair of runs each. At 450 queries/s for each replica, 1 ms saved 8% and 3 ms saved 5%; at 1,000, they gave +5% and -3%. That
+is not worth up to three sleeps in each lookup.
