@@ -35,6 +35,10 @@ target_sources(fenceline_allocator INTERFACE src/allocator/allocator.cpp)
 if(FENCELINE_SANITIZE)
   include(cmake/sanitizers.cmake)
 else()
+  # GCC can emit an empty cold part of a function, whose unwind entry hides that of the next one.
+  target_compile_options(fenceline_options INTERFACE -fno-reorder-blocks-and-partition)
+  # Omits the libraries' debug checks. FENCELINE_ASSERT does not depend on it.
+  target_compile_definitions(fenceline_options INTERFACE NDEBUG)
   target_link_libraries(fenceline_allocator INTERFACE mimalloc)
 endif()
 
