@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "block_storage/index_order.h"
+#include "common/memory_budget.h"
 
 namespace fenceline {
 namespace {
@@ -13,7 +14,7 @@ constexpr std::uint64_t kMaxSmallRowCount = 16'384;
 constexpr std::uint64_t kMaxSmallByteCount = 2 << 20;
 /// Bounds a filter in the partition map to 9 KB.
 constexpr std::size_t kMaxInlineEntryCount = 4096;
-/// Bounds the memory of a rebuild to about 50 MB for each index.
+/// About 50 MB for one index.
 constexpr std::size_t kMaxBufferedEntryCount = 1 << 20;
 constexpr std::size_t kMaxConcurrentReads = 4;
 /// A statement rebuilds an index of at most this many rows for each one that it changes.
@@ -26,6 +27,9 @@ constexpr std::size_t kMaxInlinePageEntryCount = 128;
 /// With 120 partitions of more entries, the short hashes of format 2 give 3% of all lookups a
 /// false match.
 constexpr std::uint64_t kMaxShortHashCount = 1 << 24;
+
+/// For the entries of all indexes of one writer.
+std::size_t get_buffer_limit() { return std::max<std::size_t>(get_memory_budget() / 8, 4 << 20); }
 
 bool has_many_short_hashes(const IndexView& index) {
   std::uint64_t count = 0;
@@ -185,39 +189,68 @@ bool IndexWriter::needs_new_summaries(const Block& block) const {
 
 Task<Status> IndexWriter::add_block(const Block& block, std::string_view bytes) {
   if (pending_.empty()) co_return Status();
-  std::vector<ColumnId> columns;
-  for (const PendingIndex& pending : pending_) columns.push_back(pending.index.column);
-  const auto list_entries = [&]() -> Result<std::vector<EntryList>> {
-    if (inserted_rows_ == nullptr) return list_block_entries(reader_, block, bytes, columns);
-    std::vector<EntryList> lists;
-    for (const ColumnId column : columns) {
-      lists.push_back(list_row_entries(block, *inserted_rows_,
-                                       reader_.get_definition().get_column_index(column)));
-    }
-    return lists;
-  };
+  record_block(block);
   const std::size_t row_count =
       inserted_rows_ == nullptr ? block.get_row_count() : inserted_rows_->order.size();
-  CO_ASSIGN_OR_RETURN(std::vector<EntryList> lists,
-                      co_await services_.compute(row_count * sizeof(IndexEntry), list_entries));
-  co_return co_await add_entries(block, std::move(lists));
+  const std::size_t list_size = std::min(row_count, block.get_row_count()) * sizeof(IndexEntry);
+  const std::size_t group_size = 1 + get_buffer_limit() / kMaxConcurrentReads / (list_size + 1);
+  for (const auto group : std::span(pending_) | std::views::chunk(group_size)) {
+    std::vector<ColumnId> columns;
+    for (const PendingIndex& pending : group) columns.push_back(pending.index.column);
+    const auto list_entries = [&]() -> Result<std::vector<EntryList>> {
+      if (inserted_rows_ == nullptr) return list_block_entries(reader_, block, bytes, columns);
+      std::vector<EntryList> lists;
+      for (const ColumnId column : columns) {
+        lists.push_back(list_row_entries(block, *inserted_rows_,
+                                         reader_.get_definition().get_column_index(column)));
+      }
+      return lists;
+    };
+    CO_ASSIGN_OR_RETURN(std::vector<EntryList> lists,
+                        co_await services_.compute(row_count * sizeof(IndexEntry), list_entries));
+    CO_RETURN_IF_ERROR(co_await add_lists(group, std::move(lists)));
+  }
+  co_return Status();
 }
 
 Task<Status> IndexWriter::add_entries(const Block& block, std::vector<EntryList> lists) {
-  FENCELINE_ASSERT(lists.size() == pending_.size());
+  record_block(block);
+  return add_lists(pending_, std::move(lists));
+}
+
+void IndexWriter::record_block(const Block& block) {
   added_blocks_.insert(block.object.id);
   added_row_count_ += block.get_row_count();
-  for (std::size_t index = 0; index < pending_.size(); ++index) {
-    PendingIndex& pending = pending_[index];
+  for (PendingIndex& pending : pending_) {
     pending.index.is_ordered =
         pending.index.is_ordered &&
         has_ordered_bounds(block.row_groups | std::views::transform(&RowGroup::summaries),
                            pending.index.column);
-    pending.entry_count += lists[index].size();
-    pending.lists.push_back(std::move(lists[index]));
+  }
+}
+
+Task<Status> IndexWriter::add_lists(std::span<PendingIndex> indexes, std::vector<EntryList> lists) {
+  FENCELINE_ASSERT(lists.size() == indexes.size());
+  for (auto&& [pending, list] : std::views::zip(indexes, lists)) {
+    pending.entry_count += list.size();
+    pending.memory_size += list.get_memory_size();
+    buffered_size_ += list.get_memory_size();
+    pending.lists.push_back(std::move(list));
+  }
+  for (PendingIndex& pending : indexes) {
     if (pending.entry_count >= kMaxBufferedEntryCount)
       CO_RETURN_IF_ERROR(co_await write_entries(pending));
   }
+  if (buffered_size_ + writing_size_ <= get_buffer_limit()) co_return Status();
+  co_return co_await limit_buffers();
+}
+
+Task<Status> IndexWriter::limit_buffers() {
+  const Interruption no_interruption;
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await limit_turn_.acquire_permit(1, no_interruption));
+  while (buffered_size_ > get_buffer_limit())
+    CO_RETURN_IF_ERROR(co_await write_entries(
+        *std::ranges::max_element(pending_, {}, &PendingIndex::memory_size)));
   co_return Status();
 }
 
@@ -235,11 +268,15 @@ void IndexWriter::discard_block_indexes(std::span<ManifestBlock> blocks) const {
 
 /// Moves the buffered entries into a new segment.
 Task<Status> IndexWriter::write_entries(PendingIndex& pending) {
+  const std::size_t size = std::exchange(pending.memory_size, 0);
   pending.entry_count = 0;
-  std::vector<EntryList> lists = std::exchange(pending.lists, {});
-  CO_ASSIGN_OR_RETURN(IndexSegment segment,
-                      co_await write_segment(services_, {}, std::move(lists)));
-  pending.index.segments.push_back(std::move(segment));
+  buffered_size_ -= size;
+  writing_size_ += size;
+  Result<IndexSegment> segment =
+      co_await write_segment(services_, {}, std::exchange(pending.lists, {}));
+  writing_size_ -= size;
+  CO_RETURN_IF_ERROR(segment);
+  pending.index.segments.push_back(*std::move(segment));
   co_return Status();
 }
 

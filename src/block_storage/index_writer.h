@@ -7,6 +7,7 @@
 
 #include "block_storage/rewrite_plan.h"
 #include "block_storage/segment_writer.h"
+#include "common/async_semaphore.h"
 
 namespace fenceline {
 
@@ -51,11 +52,15 @@ class IndexWriter {
     /// The entries that no segment has yet.
     std::vector<EntryList> lists;
     std::size_t entry_count = 0;
+    std::size_t memory_size = 0;
   };
 
   void start_rebuild();
   Task<Status> add_kept_blocks(const ContentView& content);
   Task<Status> add_kept_block(const ManifestBlock& stored);
+  void record_block(const Block& block);
+  Task<Status> add_lists(std::span<PendingIndex> indexes, std::vector<EntryList> lists);
+  Task<Status> limit_buffers();
   Task<Status> write_entries(PendingIndex& pending);
   Task<Status> finish_index(PendingIndex& pending, const ContentView& content);
 
@@ -71,6 +76,11 @@ class IndexWriter {
   bool is_rebuild_ = false;
   absl::flat_hash_set<ObjectId> added_blocks_;
   std::uint64_t added_row_count_ = 0;
+  /// The memory of the entries in `pending_`, and of those that are being written.
+  std::size_t buffered_size_ = 0;
+  std::size_t writing_size_ = 0;
+  /// While `limit_buffers` writes, the other blocks wait here instead of filling the next buffer.
+  AsyncSemaphore limit_turn_{1};
 };
 
 /// Whether `content` has rows, but not each index of `definition`.

@@ -10,12 +10,6 @@ from psycopg.errors import OutOfMemory, QueryCanceled
 
 BUDGET = 192 << 20
 CACHE_SIZE = 16 << 20
-BUFFERS_OUTSIDE_BUDGET = pytest.mark.xfail(
-    reason="M94: a statement buffers index entries outside --query-memory",
-    raises=AssertionError,
-    # The resident size varies between runs, and one case exceeds its limit by only a fifth.
-    strict=False,
-)
 REPORTS = [
     "SELECT max(c) FROM (SELECT count(*) c FROM events GROUP BY body) s",
     "SELECT count(*) FROM events a JOIN events b USING (body)",
@@ -125,7 +119,6 @@ def test_delete_rebuilds_many_indexes_within_the_documented_size(start_deploymen
 
 
 @pytest.mark.uninstrumented("it measures resident memory")
-@BUFFERS_OUTSIDE_BUDGET
 def test_insert_extends_many_indexes_within_the_documented_size(start_deployment):
     numbers = range(6 * INDEX_COUNT)
     statements = [
@@ -155,6 +148,5 @@ def test_concurrent_build_of_a_large_partition_stays_within_the_documented_size(
 
 
 @pytest.mark.uninstrumented("it measures resident memory")
-@BUFFERS_OUTSIDE_BUDGET
 def test_blocking_build_of_a_large_partition_stays_within_the_documented_size(start_deployment):
     check_large_build_size(start_deployment, "CREATE INDEX ON lines (invoice)")
