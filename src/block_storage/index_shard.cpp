@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <ranges>
+#include <utility>
 
+#include "common/assertion.h"
 #include "common/checksum.h"
 #include "common/compression.h"
 #include "common/record_codec.h"
@@ -19,6 +21,18 @@ constexpr int kMaxShardPageBitCount = 9;
 constexpr int kMaxPageBitCount = 32;
 /// The end offset and the checksum.
 constexpr std::size_t kExtentRecordSize = 16;
+/// The last number of a directory's header is 1 with filters, 0 without, and this with slots.
+constexpr std::uint64_t kSlotsKind = 2;
+/// The header, the slot size and a checksum of the pages. Every other directory is larger.
+constexpr std::size_t kSlotDirectorySize = 20;
+/// The page's size and the seal.
+constexpr std::size_t kSlotTrailerSize = 12;
+/// Slots take about an eighth more space. Fewer shards have at most 512 KiB of directories.
+constexpr int kMinSlotShardBitCount = 7;
+
+Checksum derive_slot_checksum(Checksum directory_checksum, std::size_t page_index) {
+  return Checksum{directory_checksum.value + page_index + 1};
+}
 
 /// Collects entries whose keys are front-coded.
 class EntrySorter {
@@ -143,20 +157,59 @@ std::string ShardEncoder::encode_page(const Page& page) const {
   return encode_index_page(sorter.sort_entries(), layout_.get_page_layout());
 }
 
+std::string ShardEncoder::encode_directory_header(std::uint64_t kind) const {
+  std::string header(kDirectoryMagic);
+  append_varint(header, static_cast<std::uint64_t>(layout_.page_bit_count));
+  append_varint(header, static_cast<std::uint64_t>(layout_.shard_bit_count));
+  append_varint(header, static_cast<std::uint64_t>(layout_.hash_bit_count));
+  append_varint(header, kind);
+  return header;
+}
+
+std::optional<EncodedShard> ShardEncoder::encode_slots(
+    const std::vector<std::string>& pages) const {
+  if (layout_.has_filters || layout_.shard_bit_count < kMinSlotShardBitCount ||
+      pages.size() != 1UZ << kMaxShardPageBitCount) {
+    return std::nullopt;
+  }
+  const auto sizes = pages | std::views::transform(&std::string::size);
+  const std::size_t slot_size = std::ranges::max(sizes) + kSlotTrailerSize;
+  // Frequent values make some pages much larger than the others.
+  if (slot_size * pages.size() > std::ranges::fold_left(sizes, 0UZ, std::plus()) / 3 * 4)
+    return std::nullopt;
+  std::string checksums;
+  for (const std::string& page : pages) append_big_endian(checksums, compute_checksum(page).value);
+  std::string directory = encode_directory_header(kSlotsKind);
+  append_big_endian(directory, static_cast<std::uint32_t>(slot_size));
+  append_big_endian(directory, compute_checksum(checksums).value);
+  FENCELINE_ASSERT(directory.size() == kSlotDirectorySize);
+  EncodedShard shard{{}, directory.size(), compute_checksum(directory)};
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    std::string slot = pages[index];
+    slot.resize(slot_size - kSlotTrailerSize);
+    append_big_endian(slot, static_cast<std::uint32_t>(pages[index].size()));
+    append_big_endian(slot, compute_checksum(slot).value ^
+                                derive_slot_checksum(shard.directory_checksum, index).value);
+    shard.bytes += slot;
+  }
+  shard.bytes += directory;
+  return shard;
+}
+
 EncodedShard ShardEncoder::finish() && {
+  std::vector<std::string> encoded_pages;
+  encoded_pages.reserve(pages_.size());
+  for (const Page& page : pages_) encoded_pages.push_back(encode_page(page));
+  if (std::optional<EncodedShard> shard = encode_slots(encoded_pages)) return *std::move(shard);
   std::string bytes;
-  std::string directory(kDirectoryMagic);
-  append_varint(directory, static_cast<std::uint64_t>(layout_.page_bit_count));
-  append_varint(directory, static_cast<std::uint64_t>(layout_.shard_bit_count));
-  append_varint(directory, static_cast<std::uint64_t>(layout_.hash_bit_count));
-  append_varint(directory, layout_.has_filters ? 1 : 0);
+  std::string directory = encode_directory_header(layout_.has_filters ? 1 : 0);
   std::string extents;
   const auto append_extent = [&](const std::string& extent) {
     bytes += extent;
     append_big_endian(extents, std::uint64_t{bytes.size()});
     append_big_endian(extents, compute_checksum(extent).value);
   };
-  for (const Page& page : pages_) append_extent(encode_page(page));
+  std::ranges::for_each(std::exchange(encoded_pages, {}), append_extent);
   std::string inline_filter;
   for (const auto pages : pages_ | std::views::chunk(kPagesPerFilter)) {
     if (!layout_.has_filters && !layout_.has_inline_filter()) break;
@@ -191,16 +244,41 @@ Result<ShardDirectory> ShardDirectory::parse_directory(const ObjectId& object,
       hash_bit_count < kMinHashBitCount || hash_bit_count > kMaxHashBitCount) {
     return directory.make_malformed_error();
   }
+  const std::uint64_t kind = directory.has_format_2_ ? 1 : reader.read_varint();
   const SegmentLayout layout{static_cast<int>(page_bit_count), static_cast<int>(shard_bit_count),
-                             static_cast<int>(hash_bit_count),
-                             directory.has_format_2_ || reader.read_varint() != 0};
+                             static_cast<int>(hash_bit_count), kind == 1};
   directory.layout_ = layout;
+  if (kind == kSlotsKind) {
+    if (bytes.size() != kSlotDirectorySize) return directory.make_malformed_error();
+    directory.slot_size_ =
+        load_big_endian<std::uint32_t>(&bytes[kSlotDirectorySize - kSlotTrailerSize]);
+    directory.checksum_ = compute_checksum(bytes);
+    if (directory.slot_size_ == 0) return directory.make_malformed_error();
+    return directory;
+  }
   directory.extents_ = reader.read_sized_bytes();
   directory.inline_filter_ = reader.get_remainder();
   if (directory.extents_.size() !=
       (layout.get_shard_page_count() + layout.count_filters()) * kExtentRecordSize) {
     return directory.make_malformed_error();
   }
+  return directory;
+}
+
+std::optional<ShardDirectory> ShardDirectory::derive_directory(const Extent& extent,
+                                                               std::uint64_t shard_bit_count,
+                                                               std::uint64_t hash_bit_count) {
+  ShardDirectory directory;
+  directory.slot_size_ = extent.offset >> kMaxShardPageBitCount;
+  if (extent.size != kSlotDirectorySize || directory.slot_size_ == 0 ||
+      shard_bit_count > kMaxPageBitCount - kMaxShardPageBitCount ||
+      hash_bit_count < kMinHashBitCount || hash_bit_count > kMaxHashBitCount) {
+    return std::nullopt;
+  }
+  directory.object_ = extent.object;
+  directory.checksum_ = extent.checksum;
+  directory.layout_ = {static_cast<int>(shard_bit_count) + kMaxShardPageBitCount,
+                       static_cast<int>(shard_bit_count), static_cast<int>(hash_bit_count), false};
   return directory;
 }
 
@@ -214,6 +292,8 @@ std::size_t ShardDirectory::get_page_index(std::uint64_t hash) const {
 }
 
 Extent ShardDirectory::get_extent(std::size_t index) const {
+  if (slot_size_ > 0)
+    return {object_, index * slot_size_, slot_size_, derive_slot_checksum(checksum_, index)};
   const char* record = &extents_[index * kExtentRecordSize];
   const auto offset = index == 0 ? 0 : load_big_endian<std::uint64_t>(record - kExtentRecordSize);
   return {object_, offset, load_big_endian<std::uint64_t>(record) - offset,
@@ -250,6 +330,10 @@ std::vector<Extent> ShardDirectory::list_extents(std::size_t first_index,
 
 Status ShardDirectory::decode_page(std::string_view page, PageQuery query,
                                    EntryVisitor visit) const {
+  if (slot_size_ > 0) {
+    if (page.size() < kSlotTrailerSize) return make_malformed_error();
+    page = page.substr(0, load_big_endian<std::uint32_t>(&page[page.size() - kSlotTrailerSize]));
+  }
   const bool is_valid =
       has_format_2_ ? visit_format_2_entries(page, layout_.page_bit_count, query, visit)
                     : visit_page_entries(page, layout_.get_page_layout(), query, visit).has_value();

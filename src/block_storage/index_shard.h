@@ -10,6 +10,10 @@
 
 /// The format of an index object: its pages, then its filters, then its directory. The leading bits
 /// of a hash select the shard, the filter and the page. See docs/storage-format.md.
+///
+/// A large merged segment has too many directories for lookups to keep them cached. So its shards
+/// hold their pages in slots of one size, each sealed with a checksum that follows from that of the
+/// directory. A lookup then needs only the directory's extent.
 namespace fenceline {
 
 /// How a segment divides the hashes.
@@ -60,6 +64,9 @@ class ShardEncoder {
   };
 
   std::string encode_page(const Page& page) const;
+  std::string encode_directory_header(std::uint64_t kind) const;
+  /// Returns nothing if the shard should have no slots.
+  std::optional<EncodedShard> encode_slots(const std::vector<std::string>& pages) const;
 
   SegmentLayout layout_;
   std::size_t shard_index_;
@@ -72,6 +79,11 @@ class ShardDirectory {
   /// `bytes` must outlive the result. Errors: kCorruptData.
   [[nodiscard]] static Result<ShardDirectory> parse_directory(const ObjectId& object,
                                                               std::string_view bytes);
+
+  /// Returns nothing unless `extent` is the directory of a shard with slots.
+  static std::optional<ShardDirectory> derive_directory(const Extent& extent,
+                                                        std::uint64_t shard_bit_count,
+                                                        std::uint64_t hash_bit_count);
 
   /// Empty unless the shard has few pages. It then has no other filter.
   std::string_view get_inline_filter() const { return inline_filter_; }
@@ -105,6 +117,9 @@ class ShardDirectory {
   SegmentLayout layout_;
   std::string_view extents_;
   std::string_view inline_filter_;
+  /// 0 without slots.
+  std::uint64_t slot_size_ = 0;
+  Checksum checksum_;
 };
 
 }  // namespace fenceline

@@ -3,6 +3,7 @@
 #include <bit>
 #include <ranges>
 
+#include "block_storage/shard_record.h"
 #include "common/checksum.h"
 
 namespace fenceline {
@@ -14,12 +15,6 @@ constexpr std::uint64_t kInlinePageFlag = std::uint64_t{1} << 34;
 
 std::size_t get_shard_index(const IndexSegment& segment, std::uint64_t hash) {
   return get_hash_prefix(hash, std::countr_zero(segment.shards.size()));
-}
-
-IndexShard read_shard(RecordReader& reader) {
-  const ObjectReference object = read_reference(reader, ObjectKind::kIndex);
-  const std::uint64_t size = reader.read_varint();
-  return {object, {object.id, object.size - size, size, Checksum{reader.read_big_endian()}}};
 }
 
 IndexView read_index(RecordReader& reader) {

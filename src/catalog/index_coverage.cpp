@@ -47,10 +47,10 @@ std::shared_ptr<const IndexCoverage> find_index_coverage(const TableVersion& tab
   return entry == table.coverage_cache.coverages.end() ? nullptr : entry->second;
 }
 
-Task<Result<std::shared_ptr<const MergedSegment>>> load_merged_segment(
+Task<Result<std::shared_ptr<const PackedMergedSegment>>> load_merged_segment(
     CacheReader cache, const ObjectReference& object, RequestClass request_class) {
-  return cache.load_decoded<MergedSegment>(object.get_extent(), {request_class},
-                                           decode_merged_segment);
+  return cache.load_decoded<PackedMergedSegment>(object.get_extent(), {request_class},
+                                                 decode_packed_merged_segment);
 }
 
 Task<Result<std::shared_ptr<const IndexCoverage>>> load_index_coverage(CacheReader cache,
@@ -107,7 +107,7 @@ Task<Result<std::shared_ptr<const TableVersion>>> load_resident_version(CacheRea
     for (const IndexCoverage::Merged& merged : coverage->merged) {
       if (!merged.has_sources()) continue;
       hosted_indexes.push_back(
-          {.column = column, .is_ordered = false, .segments = {merged.stored->segment}});
+          {.column = column, .is_ordered = false, .segments = {merged.stored->unpack_segment()}});
       for (const std::optional<PartitionSegment>& source : merged.sources) {
         if (source) covered_ids.insert(source->segment.get_id());
       }
@@ -119,7 +119,7 @@ Task<Result<std::shared_ptr<const TableVersion>>> load_resident_version(CacheRea
     CO_ASSIGN_OR_RETURN(const auto merged,
                         co_await load_merged_segment(cache, object, RequestClass::kFill));
     hosted_indexes.push_back(
-        {.column = column, .is_ordered = false, .segments = {merged->segment}});
+        {.column = column, .is_ordered = false, .segments = {merged->unpack_segment()}});
     hosted_indexes.back().segments[0].shards.resize(1UZ << merged->shard_bit_count);
   }
   if (hosted_indexes.empty() || table.partitions.size() == 0) co_return version;

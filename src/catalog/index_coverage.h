@@ -22,7 +22,7 @@ struct IndexCoverage {
     bool has_sources() const;
 
     ObjectReference object;
-    std::shared_ptr<const MergedSegment> stored;
+    std::shared_ptr<const PackedMergedSegment> stored;
     /// By ordinal. Empty if the version lacks that segment, or a newer merged segment has it.
     std::vector<std::optional<PartitionSegment>> sources;
   };
@@ -49,7 +49,7 @@ Task<Result<std::shared_ptr<const IndexCoverage>>> load_index_coverage(CacheRead
                                                                        ColumnId column,
                                                                        RequestClass request_class);
 
-Task<Result<std::shared_ptr<const MergedSegment>>> load_merged_segment(
+Task<Result<std::shared_ptr<const PackedMergedSegment>>> load_merged_segment(
     CacheReader cache, const ObjectReference& object, RequestClass request_class);
 
 /// Whether `column` has a finished merged segment.

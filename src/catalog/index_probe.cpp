@@ -30,15 +30,25 @@ struct ProbeResult {
   SharedBytes bytes;
 };
 
-void append_directory(std::string& probe, const Extent& directory) {
+struct ProbedShard {
+  Extent directory;
+  /// 0 unless the segment is merged.
+  std::uint64_t shard_bit_count = 0;
+  std::uint64_t hash_bit_count = 0;
+};
+
+void append_probed_shard(std::string& probe, const ProbedShard& shard) {
+  const Extent& directory = shard.directory;
   append_reference(probe, {directory.object, directory.size, directory.checksum});
   append_varint(probe, directory.offset);
+  append_varint(probe, shard.shard_bit_count);
+  append_varint(probe, shard.hash_bit_count);
 }
 
-Extent read_directory(RecordReader& reader) {
+ProbedShard read_probed_shard(RecordReader& reader) {
   Extent directory = read_reference(reader, ObjectKind::kIndex).get_extent();
   directory.offset = reader.read_varint();
-  return directory;
+  return {directory, reader.read_varint(), reader.read_varint()};
 }
 
 /// Evaluates one request. Used from one thread at a time.
@@ -50,19 +60,20 @@ class ProbeEvaluator {
     for (const std::uint64_t owner : request.owners()) placement_.owners.push_back({owner});
     RecordReader reader(request.probe());
     hash_ = reader.read_big_endian();
-    while (!reader.is_at_end()) directories_.push_back(read_directory(reader));
+    while (!reader.is_at_end()) shards_.push_back(read_probed_shard(reader));
   }
 
   Task<Result<SharedBytes>> evaluate_probe() {
-    if (directories_.empty()) co_return SharedBytes();
+    if (shards_.empty()) co_return SharedBytes();
     MemoryTier& memory = cache_.get_memory();
-    if (const auto cached = memory.find_derived<ProbeResult>(directories_[0], request_.probe()))
+    if (const auto cached =
+            memory.find_derived<ProbeResult>(shards_[0].directory, request_.probe()))
       co_return cached->bytes;
     const auto search = [this](std::size_t ordinal) { return search_shard(ordinal); };
-    CO_RETURN_IF_ERROR(co_await run_concurrently(directories_.size(), kMaxConcurrentReads, search));
+    CO_RETURN_IF_ERROR(co_await run_concurrently(shards_.size(), kMaxConcurrentReads, search));
     const SharedBytes bytes(reply_.SerializeAsString());
-    if (memory.admit_result(directories_[0], request_.probe()))
-      memory.insert_derived(directories_[0], request_.probe(), ProbeResult{bytes});
+    if (memory.admit_result(shards_[0].directory, request_.probe()))
+      memory.insert_derived(shards_[0].directory, request_.probe(), ProbeResult{bytes});
     co_return bytes;
   }
 
@@ -74,10 +85,16 @@ class ProbeEvaluator {
   Task<Status> search_shard(std::size_t ordinal) {
     static auto& page_count =
         get_counter("fenceline_index_page_searches_total", "Index pages that probes searched");
-    const Extent& extent = directories_[ordinal];
-    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await read_extent(extent));
-    CO_ASSIGN_OR_RETURN(const ShardDirectory directory,
-                        ShardDirectory::parse_directory(extent.object, bytes.get_view()));
+    const auto& [extent, shard_bit_count, hash_bit_count] = shards_[ordinal];
+    SharedBytes bytes;
+    ShardDirectory directory;
+    if (auto derived = ShardDirectory::derive_directory(extent, shard_bit_count, hash_bit_count)) {
+      directory = *derived;
+    } else {
+      CO_ASSIGN_OR_RETURN(bytes, co_await read_extent(extent));
+      CO_ASSIGN_OR_RETURN(directory,
+                          ShardDirectory::parse_directory(extent.object, bytes.get_view()));
+    }
     if (!may_contain_hash(directory.get_inline_filter(), hash_)) co_return Status();
     const std::optional<Extent> filter_extent = directory.locate_filter(hash_);
     if (filter_extent && request_.reads_filters()) {
@@ -105,7 +122,7 @@ class ProbeEvaluator {
   RequestOptions options_;
   Placement placement_;
   std::uint64_t hash_ = 0;
-  std::vector<Extent> directories_;
+  std::vector<ProbedShard> shards_;
   proto::IndexProbeReply reply_;
   std::size_t locators_size_ = 0;
 };
@@ -184,22 +201,25 @@ class ProbeDispatcher {
 
   /// Returns the sources of merged segments that have further entries with `hash`.
   Task<Result<ProbedSegments>> probe_segments(std::uint64_t hash, const ProbedSegments& segments) {
-    absl::InlinedVector<Extent, 8> directories;
-    for (const IndexCoverage::Merged* merged : segments.merged)
-      directories.push_back(merged->stored->segment.select_shard(hash).directory);
+    absl::InlinedVector<ProbedShard, 8> shards;
+    for (const IndexCoverage::Merged* merged : segments.merged) {
+      const PackedMergedSegment& stored = *merged->stored;
+      shards.emplace_back(stored.select_shard(hash).directory, stored.shard_bit_count,
+                          stored.hash_bit_count);
+    }
     for (const PartitionSegment* own : segments.uncovered)
-      directories.push_back(own->segment.select_shard(hash).directory);
-    FENCELINE_ASSERT(!directories.empty());
+      shards.push_back({own->segment.select_shard(hash).directory});
+    FENCELINE_ASSERT(!shards.empty());
     std::string probe;
     append_big_endian(probe, hash);
-    for (const Extent& directory : directories) append_directory(probe, directory);
+    for (const ProbedShard& shard : shards) append_probed_shard(probe, shard);
     MemoryTier& memory = cache_->get_memory();
-    if (const auto cached = memory.find_derived<ProbeResult>(directories[0], probe))
+    if (const auto cached = memory.find_derived<ProbeResult>(shards[0].directory, probe))
       co_return add_locators(cached->bytes, segments);
     CO_ASSIGN_OR_RETURN(const OwnerAnswer answer, co_await start_probe(hash, probe, segments));
     CO_ASSIGN_OR_RETURN(ProbedSegments sources, add_locators(answer.bytes, segments));
-    if (!answer.is_local && memory.admit_result(directories[0], probe))
-      memory.insert_derived(directories[0], probe, ProbeResult{answer.bytes});
+    if (!answer.is_local && memory.admit_result(shards[0].directory, probe))
+      memory.insert_derived(shards[0].directory, probe, ProbeResult{answer.bytes});
     co_return sources;
   }
 

@@ -104,9 +104,13 @@ class IndexJob final : public TableJob {
     return std::make_unique<BackfillStep>(definition, std::move(content), max_memory_size);
   }
 
-  Task<Result<std::unique_ptr<TableStep>>> make_table_step(
-      ObjectCache& cache, const TableVersion& table, std::size_t max_memory_size) const override {
-    return make_index_merge_step(cache, table, {max_memory_size});
+  Task<Result<std::unique_ptr<TableStep>>> make_table_step(ObjectCache& cache,
+                                                           const TableVersion& table,
+                                                           std::size_t max_memory_size,
+                                                           bool is_interleaved) const override {
+    return make_index_merge_step(
+        cache, table,
+        {.max_memory_size = max_memory_size, .skips_unfinished_indexes = is_interleaved});
   }
 
   /// A commit that leaves no partition without an index releases the summaries of format 1.

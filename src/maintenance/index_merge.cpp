@@ -9,6 +9,7 @@
 #include "block_storage/index_order.h"
 #include "block_storage/segment_writer.h"
 #include "catalog/index_coverage.h"
+#include "catalog/index_progress.h"
 #include "common/metrics.h"
 #include "maintenance/merge_policy.h"
 
@@ -110,7 +111,7 @@ class MergePlanner {
   }
 
   void add_merged(const IndexCoverage::Merged& merged) {
-    Candidate candidate = make_candidate(merged.stored->segment);
+    Candidate candidate = make_candidate(merged.stored->unpack_segment());
     int required_bit_count = hash_bit_count_ - kMaxLostHashBitCount;
     for (const std::optional<PartitionSegment>& source : merged.sources) {
       if (!source) continue;
@@ -219,9 +220,9 @@ class MergeStep final : public TableStep {
 
   /// Returns whether the target has all sources of `merged`.
   bool add_merged_input(const IndexCoverage::Merged& merged) {
-    const MergedSegment& stored = *merged.stored;
+    const PackedMergedSegment& stored = *merged.stored;
     const bool is_readable = stored.shard_bit_count <= target_.shard_bit_count &&
-                             stored.segment.hash_bit_count >= target_.segment.hash_bit_count;
+                             stored.hash_bit_count >= target_.segment.hash_bit_count;
     std::vector<std::optional<std::uint32_t>> new_sources(merged.sources.size());
     bool has_all_sources = true;
     for (auto&& [source, new_source] : std::views::zip(merged.sources, new_sources)) {
@@ -230,7 +231,7 @@ class MergeStep final : public TableStep {
       has_all_sources &= new_source || add_segment_input(source->segment);
     }
     if (std::ranges::any_of(new_sources, [](const auto& source) { return source.has_value(); }))
-      inputs_.push_back({stored.segment, std::move(new_sources)});
+      inputs_.push_back({stored.unpack_segment(), std::move(new_sources)});
     return has_all_sources;
   }
 
@@ -258,7 +259,7 @@ Task<Result<std::unique_ptr<TableStep>>> make_column_step(ObjectCache& cache,
     if (reference.column != column || reference.is_finished) continue;
     CO_ASSIGN_OR_RETURN(const auto unfinished,
                         co_await load_merged_segment(cache, reference.object, kReadClass));
-    step->set_target(*unfinished, reference.object, *coverage);
+    step->set_target(unfinished->unpack_merged_segment(), reference.object, *coverage);
     co_return step;
   }
   const MergePlanner planner(table, column, *coverage);
@@ -278,6 +279,7 @@ Task<Result<std::unique_ptr<TableStep>>> make_index_merge_step(ObjectCache& cach
                                                                const TableVersion& table,
                                                                MergeStepLimits limits) {
   for (const ColumnId column : table.definition->get_indexed_columns()) {
+    if (limits.skips_unfinished_indexes && !is_index_finished(table.partitions, column)) continue;
     CO_ASSIGN_OR_RETURN(auto step, co_await make_column_step(cache, table, column, limits));
     if (step) co_return step;
   }

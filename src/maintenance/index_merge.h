@@ -8,6 +8,8 @@ struct MergeStepLimits {
   std::size_t max_memory_size = 0;
   /// Bounds the work that a takeover wastes, here to about 500 MB.
   std::size_t max_shard_count = 128;
+  /// Merging an index during its build would copy its entries many times.
+  bool skips_unfinished_indexes = false;
 };
 
 /// Returns the next step towards few index segments for each lookup, or null if there is none. A

@@ -203,16 +203,21 @@ Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_turn(TableId table, Ta
   TableState base{*entry};
   CO_ASSIGN_OR_RETURN(
       base.version, co_await load_table_version(cache_, entry->version, RequestClass::kCollection));
+  if (std::exchange(work.is_table_step_due, false)) {
+    CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                        co_await run_table_step(base, /*is_interleaved=*/true));
+    if (outcome != Outcome::kFinished) co_return outcome;
+  }
   bool is_deferred = false;
   for (const TableJob* job : jobs_) {
     CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await run_steps(*job, base, work));
+    work.is_table_step_due = outcome == Outcome::kCommitted;
     if (outcome == Outcome::kCommitted) co_return outcome;
     is_deferred |= outcome == Outcome::kDeferred;
   }
-  for (const TableJob* job : jobs_) {
-    CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await run_table_step(*job, base));
-    if (outcome != Outcome::kFinished) co_return outcome;
-  }
+  CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                      co_await run_table_step(base, /*is_interleaved=*/false));
+  if (outcome != Outcome::kFinished) co_return outcome;
   if (is_deferred) co_return Outcome::kDeferred;
   work.examined_version = entry->version.id;
   work.backoffs.clear();
@@ -274,10 +279,14 @@ Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_steps(const TableJob& 
   co_return has_committed ? Outcome::kCommitted : Outcome::kDeferred;
 }
 
-Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_table_step(const TableJob& job,
-                                                                     const TableState& base) {
-  CO_ASSIGN_OR_RETURN(const std::unique_ptr<TableStep> step,
-                      co_await job.make_table_step(cache_, *base.version, get_step_memory_limit()));
+Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_table_step(const TableState& base,
+                                                                     bool is_interleaved) {
+  std::unique_ptr<TableStep> step;
+  for (const TableJob* job : jobs_) {
+    CO_ASSIGN_OR_RETURN(step, co_await job->make_table_step(
+                                  cache_, *base.version, get_step_memory_limit(), is_interleaved));
+    if (step) break;
+  }
   if (!step) co_return Outcome::kFinished;
   const Interruption interruption;
   CO_ASSIGN_OR_RETURN(const auto transaction,

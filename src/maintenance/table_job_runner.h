@@ -50,6 +50,8 @@ class TableJobRunner {
   struct TableWork {
     /// Also while it has its turn.
     bool is_queued = false;
+    /// Whether the last turn committed steps of partitions.
+    bool is_table_step_due = false;
     /// The last version in which no job had work.
     std::optional<ObjectId> examined_version;
     /// Follows an error that belongs to no partition, such as that of an upload.
@@ -74,7 +76,7 @@ class TableJobRunner {
   /// Runs one step each for some partitions of `base`, in one transaction.
   Task<Result<Outcome>> run_steps(const TableJob& job, const TableState& base, TableWork& work);
   /// Runs the table step of `job` in one transaction, if `base` needs one.
-  Task<Result<Outcome>> run_table_step(const TableJob& job, const TableState& base);
+  Task<Result<Outcome>> run_table_step(const TableState& base, bool is_interleaved);
   /// Reserves `memory_size` bytes for the duration of `preparation`.
   Task<Status> run_preparation(std::size_t memory_size, Task<Status> preparation);
   /// See `open_table_for_steps`.

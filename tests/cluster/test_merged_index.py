@@ -1,6 +1,7 @@
 """The primary merges the index segments of partitions, and lookups search the result."""
 
 import hashlib
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -266,3 +267,32 @@ def test_purge_of_a_detached_partition_leaves_no_merged_entry(start_cluster, cha
         assert find_lines(connection, 6, 2) == [(6, 2)]
     cluster.wait_for_collection()
     assert [key for key in cluster.store.list_keys() if key.startswith(merge_prefix)] == []
+
+
+def test_merge_does_not_await_the_build_of_another_index(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, replicas=0)
+    with (
+        cluster.connect() as connection,
+        cluster.connect() as builder,
+        ThreadPoolExecutor() as pool,
+    ):
+        merge_hold = cluster.store.add_fault("hold_before", method="PUT", key="*.summary")
+        with connection.transaction():
+            create_lines(connection, 3)
+            # The build of such partitions has a first step that uploads no manifest.
+            connection.execute("INSERT INTO lines SELECT -id, month, md5(invoice) FROM lines")
+        wait_until(lambda: cluster.store.get_fault(merge_hold)["held"])
+        build_hold = cluster.store.add_fault("hold_before", method="PUT", key="*.manifest")
+        # This also makes the held merge start again.
+        build = pool.submit(
+            builder.execute, "CREATE INDEX CONCURRENTLY lines_month ON lines (month)"
+        )
+        try:
+            wait_until(
+                lambda: connection.execute("SELECT to_regclass('lines_month')").fetchone()[0]
+            )
+            cluster.store.remove_fault(merge_hold)
+            wait_until(lambda: fetch_metrics(cluster.http_urls["candidate-1"]).get(MERGE_STEPS))
+        finally:
+            cluster.store.remove_fault(build_hold)
+        build.result()

@@ -87,6 +87,51 @@ TEST(IndexShard, returns_each_entry_by_its_hash_and_by_a_scan) {
   });
 }
 
+TEST(IndexShard, locates_and_verifies_the_pages_of_a_large_merged_segment_without_its_directory) {
+  const SegmentLayout layout{16, 7, kMaxHashBitCount, /*has_filters=*/false};
+  const ObjectId object{.kind = ObjectKind::kIndex};
+  constexpr std::uint64_t kEntryCount = 1 << 15;
+  const auto get_hash = [](std::uint64_t index) { return index << (64 - 7 - 15); };
+  const auto encode_shard = [&](const std::string& key, int repetition_count) {
+    ShardEncoder encoder(layout, 0);
+    for (std::uint64_t index = 0; index < kEntryCount; ++index)
+      encoder.add_entry({get_hash(index), key, key});
+    for (int count = 0; count < repetition_count; ++count) encoder.add_entry({0, key, key});
+    EncodedShard shard = std::move(encoder).finish();
+    const Extent extent{object, shard.bytes.size() - shard.directory_size, shard.directory_size,
+                        shard.directory_checksum};
+    return std::pair(std::move(shard.bytes), extent);
+  };
+  EXPECT_FALSE(
+      ShardDirectory::derive_directory(encode_shard("a", 100).second, 7, kMaxHashBitCount));
+
+  const auto [bytes, extent] = encode_shard("a", 0);
+  const std::string other_bytes = encode_shard("b", 0).first;
+  const ShardDirectory derived =
+      ShardDirectory::derive_directory(extent, 7, kMaxHashBitCount).value();
+  const ShardDirectory parsed =
+      ShardDirectory::parse_directory(object, std::string_view(bytes).substr(extent.offset))
+          .value();
+  std::uint64_t match_count = 0;
+  const auto count_match = [&](const IndexEntry& entry) {
+    match_count += entry.first == "a" ? 1 : 0;
+  };
+  ASSERT_TRUE(parsed.scan_entries(bytes, 0, get_hash(kEntryCount) - 1, count_match));
+  EXPECT_EQ(std::exchange(match_count, 0), kEntryCount);
+  for (std::uint64_t index = 64; index < kEntryCount; index += 61) {
+    const Extent slot = derived.locate_page(get_hash(index));
+    ASSERT_TRUE(slot == parsed.locate_page(get_hash(index)));
+    std::string page = bytes.substr(slot.offset, slot.size);
+    ASSERT_TRUE(verify_extent(slot, page));
+    ASSERT_TRUE(derived.find_entries(page, get_hash(index), count_match));
+    ASSERT_EQ(std::exchange(match_count, 0), 1);
+    ASSERT_FALSE(verify_extent(slot, bytes.substr(0, slot.size)));
+    ASSERT_FALSE(verify_extent(slot, other_bytes.substr(slot.offset, slot.size)));
+    page[index % page.size()] ^= 1;
+    ASSERT_FALSE(verify_extent(slot, page));
+  }
+}
+
 TEST(IndexPage, round_trips_keys_with_common_bytes_and_survives_damage) {
   check_property([] {
     std::mt19937_64 random(draw_integer<std::uint64_t>());

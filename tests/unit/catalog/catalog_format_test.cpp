@@ -94,6 +94,19 @@ TEST(CatalogFormat, round_trips_merged_segments_and_lists_their_shards) {
   });
 }
 
+TEST(CatalogFormat, selects_the_shards_of_a_packed_merged_segment) {
+  check_property([] {
+    MergedSegment merged{.shard_bit_count = draw_integer(6)};
+    while (!merged.is_finished()) {
+      const ObjectReference shard = draw_reference(ObjectKind::kIndex);
+      merged.segment.shards.push_back({shard, shard.get_extent()});
+    }
+    const auto packed = decode_packed_merged_segment(encode_merged_segment(merged)).value();
+    for (std::uint64_t prefix = 0; prefix < 64; ++prefix)
+      RC_ASSERT((packed.select_shard(prefix << 58) == merged.segment.select_shard(prefix << 58)));
+  });
+}
+
 TEST(CatalogFormat, round_trips_table_versions) {
   check_property([] {
     const std::vector<Partition> partitions = draw_list(1, 3, draw_partition);

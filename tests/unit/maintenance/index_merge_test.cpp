@@ -235,7 +235,8 @@ TEST_F(IndexMergeTest, replaces_the_segments_for_lookups_and_for_caches) {
   const auto segment_objects = list_resident_objects();
   ASSERT_EQ(segment_objects.size(), 19U);
   finish_merges();
-  const ObjectReference shard = load_coverage()->merged.at(0).stored->segment.shards.at(0).object;
+  const ObjectReference shard =
+      load_coverage()->merged.at(0).stored->unpack_segment().shards.at(0).object;
   EXPECT_EQ(list_resident_objects(), (decltype(segment_objects){{18, {shard}}}));
   EXPECT_LE(shard.size, 19 * 9000 * 7U);
   for (const auto& [index, objects] : segment_objects)
