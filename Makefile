@@ -16,10 +16,13 @@ build-all: configure
 	$(BUILD)
 
 # Needs 32 idle cores; see docs/benchmarking.md.
-.PHONY: benchmark
+.PHONY: benchmark benchmark-archive
 benchmark: build
 	@scripts/benchmark_targets.py --bin $(BUILD_DIRECTORY)/bin --output $(BUILD_DIRECTORY)/benchmark \
 	  $(BENCHMARK_OPTIONS)
+
+benchmark-archive: build
+	@scripts/benchmark-archive $(BUILD_DIRECTORY) $(BENCHMARK_OPTIONS)
 
 # Needs root on a Debian system that lacks MariaDB or its S3 engine.
 benchmark-peers: export FENCELINE_BIN_DIRECTORY = $(abspath $(BUILD_DIRECTORY))/bin

@@ -181,6 +181,8 @@ std::vector<BlockPiece> list_block_pieces(const FillSource& source, std::string_
     }
     return pieces;
   }
+  // A plan can leave a source only its metadata while the transfer of a block is queued.
+  if (!source.columns) return pieces;
   const Result<Manifest> section = decode_manifest_section(source.extent.object, metadata);
   if (!section) return pieces;
   for (const ManifestBlock& stored : section->blocks) {

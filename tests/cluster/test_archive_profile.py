@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from support.programs import BIN_DIRECTORY
 from support.server import fetch_metrics
+from support.waiting import wait_until
 
 pytestmark = [
     pytest.mark.emulator,
@@ -21,16 +22,20 @@ def run_archive_profile(start_cluster, *size_options):
     cluster.suspend_planner()
     # The benchmark kills the replica to measure its start with an empty disk.
     cluster.expect_exit_status("replica-1", -signal.SIGKILL)
+    return cluster, run_benchmark(cluster, "archive", *size_options)
+
+
+def run_benchmark(cluster, profile, *options):
     result = subprocess.run(
         [
             *(BIN_DIRECTORY / "fenceline-bench", "--cluster-dir", cluster.directory, "--seed=1"),
-            *("--profile=archive", "--store-profile=fast", "--isolated-changes=1", *size_options),
+            *(f"--profile={profile}", "--store-profile=fast", "--isolated-changes=1", *options),
         ],
         capture_output=True,
         text=True,
     )
     assert result.returncode == 0, result.stderr
-    return cluster, json.loads(result.stdout)
+    return json.loads(result.stdout)
 
 
 def test_cost_of_invoice_lookups_and_repeated_reports_does_not_depend_on_partition_size(
@@ -51,6 +56,8 @@ def test_cost_of_invoice_lookups_and_repeated_reports_does_not_depend_on_partiti
         # Two directories, two pages, a manifest, and rarely a second row group.
         assert 2 <= table["cached_manifest"]["extents"] <= 7
         assert table["cached_manifest"]["store"]["bytes"] < 100_000
+    # One page of each merged segment, and no directory.
+    assert largest["first"]["store"]["by_class"]["index"] <= 2
 
     sql = "SELECT count(*), sum(quantity) FROM lines_1 WHERE period = '2016-06-01'"
     metric = "fenceline_partial_cached_results_total"
@@ -117,3 +124,14 @@ def test_cost_of_lookups_and_changes_does_not_depend_on_partition_size(start_clu
                 f"SELECT ledger_id, quantity FROM lines_1 WHERE {where} ORDER BY ledger_id"
             ).fetchall()
     assert rows == [(ledger, 2 if ledger in (64, 191) else 1) for ledger in ledgers]
+
+
+def test_lookups_are_right_during_a_new_month_and_an_index_build(start_cluster):
+    cluster = start_cluster()
+    phases = ["--warm-up=0.2", "--steady=0.3", "--after-job=1", "--rate=100"]
+    report = run_benchmark(cluster, "archive-job", *SIZE_OPTIONS, "--full-blocks=2", *phases)
+    assert len(report["job"]["change_ms"]) == 2
+    with cluster.connect() as primary:
+        is_valid = """SELECT 1 FROM pg_index
+            WHERE indexrelid = to_regclass('archive_job_index') AND indisvalid"""
+        wait_until(lambda: primary.execute(is_valid).fetchone())

@@ -227,12 +227,12 @@ void add_options(CLI::App& program, Arguments& arguments) {
   // Values are assigned in the order in which options are defined, so the others override this one.
   const auto set_profile = [&](const std::string& name) {
     arguments.options = make_profile_options(name);
-    arguments.is_archive = name == "archive";
+    arguments.is_archive = name.starts_with("archive");
   };
   program
       .add_option_function<std::string>("--profile", set_profile, "Sets the defaults; shown: small")
-      ->check(CLI::IsMember(
-          {"small", "pinebrook", "large-partitions", "month-end", "scale-out", "archive"}));
+      ->check(CLI::IsMember({"small", "pinebrook", "large-partitions", "month-end", "scale-out",
+                             "archive", "archive-job"}));
   program.add_option("--seed", arguments.seed, "Of the traffic and the job; default: random");
   program.add_option("--data-seed", arguments.data_seed, "Of the rows; default: --seed");
   program

@@ -55,6 +55,12 @@ BenchmarkOptions make_profile_options(std::string_view name) {
     options.isolated_change_count = 0;
   }
   if (name == "month-end") set_month_end_options(options);
+  if (name == "archive-job") {
+    options.archive.runs_job = true;
+    // Nearly each lookup misses, so these take as many store requests as the main job's 18,000.
+    options.rate = 400;
+    options.warm_up_seconds = 30;
+  }
   if (name == "scale-out") {
     options.rate = 180'000;
     options.reads.connection_count = 16;

@@ -71,7 +71,7 @@ struct BenchmarkOptions {
   bool has_fault() const { return !fault_command.empty() || !zone_fault.kind.empty(); }
 };
 
-/// `name` is small, pinebrook, large-partitions, month-end, scale-out or archive.
+/// `name` is small, pinebrook, large-partitions, month-end, scale-out, archive or archive-job.
 BenchmarkOptions make_profile_options(std::string_view name);
 
 /// Multiplies every rate, and the store's request limit, by `scale`.

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "bench/archive/archive_generator.h"
+#include "bench/archive/archive_job.h"
 #include "bench/cluster.h"
 #include "bench/primary_client.h"
 #include "block_storage/manifest.h"
@@ -102,6 +103,11 @@ class ArchiveBenchmark {
   Result<Json> run() {
     Json report = {{"aliased", describe_aliases()}, {"seed", options_.seed}};
     ASSIGN_OR_RETURN(report["load"], load_archive());
+    if (options_.archive.runs_job) {
+      ASSIGN_OR_RETURN(report["all_tables_read"], measure_memory());
+      ASSIGN_OR_RETURN(report["job"], run_archive_job(cluster_, layout_, options_));
+      return report;
+    }
     RETURN_IF_ERROR(set_store_profile(cluster_, options_.store_profile));
     ASSIGN_OR_RETURN(report["join"], measure_joins());
     ASSIGN_OR_RETURN(report["join"]["table_loading_seconds"], wait_for_table_loading());

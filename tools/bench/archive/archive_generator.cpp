@@ -137,8 +137,9 @@ class ArchiveGenerator {
     // that an exchange starts no merge, which would write the aliased entries for real.
     std::map<std::size_t, std::vector<std::size_t>> staged_partitions;
     for (const std::uint32_t table : layout_.list_staged_tables()) {
-      staged_partitions[table] = {partitions_.size()};
       plan_table(layout_.get_staging_name(table), layout_.get_staged_content(table), 1);
+      if (layout_.get_parameters().runs_job) continue;
+      staged_partitions[table] = {partitions_.size() - 1};
       const std::size_t last = tables_[table].first_partition + tables_[table].partition_count - 1;
       if (partitions_[last].segments.size() > 1) plan_merge(tables_.back(), 0, 1, {last});
     }

@@ -48,7 +48,15 @@ auto ArchiveIndexes::plan_partition_segments(const PartitionContent& content)
   ObjectKey key{768ULL << SegmentLayout::choose_layout(entry_count).page_bit_count};
   std::vector plans(segment_count, plan_segment(entry_count, key));
   add_indexed_block(content, key);
+  const bool has_distinct_shards = layout_.get_parameters().runs_job && content.generation == 1;
+  if (has_distinct_shards) key.shard_index = 0;
   plans.front() = plan_segment(entry_count, key);
+  plans.front().has_distinct_shards = has_distinct_shards;
+  for (std::uint64_t index = 1;
+       has_distinct_shards && index >> plans.front().layout.shard_bit_count == 0; ++index) {
+    key.shard_index = index;
+    plan_segment(entry_count, key);
+  }
   return plans;
 }
 
@@ -66,12 +74,15 @@ auto ArchiveIndexes::plan_merged_segment(std::span<const PartitionContent> conte
 
 SharedBytes ArchiveIndexes::encode_object(std::size_t number, std::span<const ArchiveFile> files) {
   auto& [key, layout, shard] = objects_[number];
-  ShardEncoder encoder(layout, 0);
+  ShardEncoder encoder(layout, key.shard_index.value_or(0));
+  const std::uint64_t low_mask = HashInterval().last >> layout.shard_bit_count;
+  const std::uint64_t first_hash = key.shard_index.value_or(0) * (low_mask + 1);
   std::uint64_t entry_count = 0;
   for (const IndexedBlock& block : key.blocks) {
     const EncodedKey prefix = encode_key_prefix(0, parse_period(block.period));
     files[block.file].entries.visit_entries([&](const IndexEntry& entry) {
-      encoder.add_entry({entry.hash & HashInterval().last >> layout.shard_bit_count,
+      if (key.shard_index && (entry.hash & ~low_mask) != first_hash) return;
+      encoder.add_entry({first_hash | (entry.hash & low_mask),
                          EncodedKey(prefix).append(entry.first),
                          EncodedKey(prefix).append(entry.last), block.source});
       ++entry_count;
@@ -84,7 +95,7 @@ SharedBytes ArchiveIndexes::encode_object(std::size_t number, std::span<const Ar
     const EncodedKey locator =
         encode_key_prefix(static_cast<std::uint16_t>(random()), std::int64_t{0}) +
         encode_key_value(static_cast<std::int64_t>(Dataset::get_account_id(account)));
-    encoder.add_entry({random() >> layout.shard_bit_count, locator, locator,
+    encoder.add_entry({first_hash | random() >> layout.shard_bit_count, locator, locator,
                        static_cast<std::uint32_t>(random() % std::max(key.source_count, 1U))});
   }
   EncodedShard encoded = std::move(encoder).finish();
@@ -97,11 +108,12 @@ SharedBytes ArchiveIndexes::encode_object(std::size_t number, std::span<const Ar
 IndexSegment ArchiveIndexes::make_segment(const SegmentPlan& plan, TransactionId writer,
                                           std::size_t ordinal) const {
   IndexSegment segment{plan.entry_count, {}, plan.layout.hash_bit_count};
-  segment.shards.assign(1UZ << plan.layout.shard_bit_count, objects_[plan.object_number].shard);
   auto serial = static_cast<std::uint32_t>(ordinal * kMaxShardCount);
-  for (IndexShard& shard : segment.shards) {
-    shard.directory.object = shard.object.id = {
-        writer, serial++ << kObjectNumberBitCount | plan.object_number, ObjectKind::kIndex};
+  for (std::uint32_t index = 0; index >> plan.layout.shard_bit_count == 0; ++index) {
+    const std::uint32_t number = plan.object_number + (plan.has_distinct_shards ? index : 0);
+    IndexShard& shard = segment.shards.emplace_back(objects_[number].shard);
+    shard.directory.object =
+        shard.object.id = {writer, serial++ << kObjectNumberBitCount | number, ObjectKind::kIndex};
   }
   return segment;
 }

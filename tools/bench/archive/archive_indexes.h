@@ -9,6 +9,9 @@
 /// aliases of one object. A shard does not store the hash bits that select it, so that object is
 /// valid as each of them. It has the entries of the rows with an invoice number, and is filled up
 /// with random ones, which are like the stale entries that deletions leave.
+///
+/// A filter does depend on those bits. Lookups read none of a segment that is merged, and the
+/// unmerged month of `run_archive_job` has its invoice numbers in distinct shards.
 namespace fenceline::bench {
 
 /// Not thread-safe, except for its const methods.
@@ -22,6 +25,8 @@ class ArchiveIndexes {
     std::uint64_t entry_count = 0;
     SegmentLayout layout;
     std::uint32_t object_number = 0;
+    /// If true, the shards are the objects from `object_number` on.
+    bool has_distinct_shards = false;
   };
 
   explicit ArchiveIndexes(const ArchiveLayout& layout) : layout_(layout) {}
@@ -59,6 +64,8 @@ class ArchiveIndexes {
     /// 0 unless the segment is merged.
     std::uint32_t source_count = 0;
     std::vector<IndexedBlock> blocks;
+    /// Set if the object is only this shard.
+    std::optional<std::uint64_t> shard_index;
 
     friend auto operator<=>(const ObjectKey&, const ObjectKey&) = default;
   };

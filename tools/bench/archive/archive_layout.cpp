@@ -1,7 +1,7 @@
 #include "bench/archive/archive_layout.h"
 
 #include <absl/strings/str_split.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <bit>
@@ -115,6 +115,31 @@ std::string ArchiveLayout::compute_answer(const ArchiveLookup& lookup) const {
       rows += fmt::format("{}\t{}\t{}\n", lookup.block,
                           dataset_.format_start_date(table, partition), line);
     }
+  }
+  return rows;
+}
+
+std::string ArchiveLayout::format_totals(std::span<const ArchiveLookup> months) const {
+  const auto periods =
+      months | std::views::transform([this](const ArchiveLookup& month) {
+        return dataset_.format_start_date(month.content.table, month.content.partition);
+      });
+  const ArchiveLookup& first = months.front();
+  return fmt::format(
+      "SELECT period, count(*), sum(amount) FROM {} WHERE ledger_id = {} AND "
+      "period IN ('{}') AND account_id = '{}' GROUP BY period ORDER BY period",
+      dataset_.get_table_name(first.content.table), first.block, fmt::join(periods, "', '"),
+      dataset_.format_key(Dataset::get_account_id(first.account)));
+}
+
+std::string ArchiveLayout::compute_totals(std::span<const ArchiveLookup> months) const {
+  std::string rows;
+  for (const auto& [content, block, account, invoice] : months) {
+    const auto file = static_cast<Generation>(select_file(get_first_file(content), block));
+    std::string row;
+    dataset_.append_account_total({0, 0, file}, account, row, {});
+    rows +=
+        dataset_.format_start_date(content.table, content.partition) + row.substr(row.find('\t'));
   }
   return rows;
 }

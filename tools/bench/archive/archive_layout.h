@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ struct ArchiveParameters {
   std::uint32_t full_block_count = 64;
   /// 7,240 give 4 MB.
   std::uint32_t block_account_count = 7240;
+  /// Selects `run_archive_job`, in which no merged segment covers the staged month.
+  bool runs_job = false;
 };
 
 /// The files of full size. One more file has the rows of the other blocks.
@@ -79,6 +82,9 @@ class ArchiveLayout {
   std::string format_condition(const ArchiveLookup& lookup) const;
   std::string format_lookup(const ArchiveLookup& lookup) const;
   std::string compute_answer(const ArchiveLookup& lookup) const;
+  /// These two take ascending months of one account, and give one row for each.
+  std::string format_totals(std::span<const ArchiveLookup> months) const;
+  std::string compute_totals(std::span<const ArchiveLookup> months) const;
 
  private:
   /// Returns the quotient and the remainder of the partition's age and the spacing of those with
