@@ -1,9 +1,8 @@
 # M94: Index builds exceeded the documented memory
 
-- State: partly fixed
-- Test: `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size`, `test_concurrent_build_of_a_large_partition_stays_within_the_documented_size`; expected failures: `test_insert_extends_many_indexes_within_the_documented_size`, `test_blocking_build_of_a_large_partition_stays_within_the_documented_size`
+- State: fixed
+- Test: `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size`, `test_concurrent_build_of_a_large_partition_stays_within_the_documented_size`, `test_insert_extends_many_indexes_within_the_documented_size`, `test_blocking_build_of_a_large_partition_stays_within_the_documented_size`
 - Change: An exchange of unindexed rows builds only as many indexes at once as fit half of `--query-memory`.
-- Known issue: A large insert into a partition with rows, and `CREATE INDEX` without `CONCURRENTLY`, buffer up to 80 MiB for each index outside `--query-memory`.
 
 **Found by** a model-run test of the core.
 
@@ -28,6 +27,11 @@ blocks fill the next buffer while a full one is written; no fix of that was trie
 **Second fix.** A statement that would buffer over 2^21 entries leaves the rebuild to the background,
 which ends the growth of that `DELETE`. [Background builds](background-index-builds.md) reserve their
 memory in the budget, list one column's entries at a time, and read nothing while they write a buffer.
+
+**Third fix.** All indexes of one writer share a buffer of an eighth of the budget, and the largest list is written when that is full.
+A block lists only as many columns at a time as fit a quarter of it, and the other blocks wait during the write. The
+two earlier attempts had each made only one of these changes. Both remaining cases now stay within the documented size. With a small
+budget and many indexes, a statement writes more and smaller segments, which it merges at its end.
 
 **Cost.** With a budget below 1,280 MiB, `CREATE INDEX` builds fewer than 8 large partitions at once. A write of over about
 50,000 index entries to one partition can wait for the builds of other statements.

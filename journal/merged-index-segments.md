@@ -52,9 +52,7 @@ values, one at a time. Before each round the replica restarted, so the extents c
 | CPU µs, 10 rows | 410, 489, 398 | 488, 540, 509 | |
 | GETs with cached manifests, but no resident index | 2.0 to 3.2 | 4.1 to 4.9 | |
 
-The target of 3 GETs is missed at 215 GB unless the directories are cached: that table has 300,000, so lookups never
-warm them. The plan holds them, with the pages, before any unpopular block. Pages of a fixed size would need no directory,
-but the cache verifies each extent against a checksum that it knows beforehand.
+That missed the target of 3 GETs at 215 GB: the table has 300,000 directories, so lookups never warm them. See [Slots](#slots).
 
 **On the data of `month-end`.** One table of 24 million rows in 120 months, on 3 replicas with 32 MiB of memory.
 `experiments/table_index/measure_lookups.py` alternates between two clusters. The newer one also had
@@ -72,10 +70,28 @@ but the cache verifies each extent against a checksum that it knows beforehand.
 295 µs (with 920,000 entries each) to 41 µs (with 50,000 each), and merging then takes it to 1 µs. The inline page takes 100
 inserts of one row from 100 index objects to 1.
 
+## Slots
+
+| Option for the directories | Consequence |
+|---|---|
+| Keep all resident | 17 GB and 2 million requests before the first cold lookup is cheap, and again after each merge |
+| Store them in the shard list | 2.4 GB for each replica that reads the largest table |
+| **Pages of one size, which need none** | Padding, and no stored checksum for a page |
+
+Only the third was built. The cache verifies an extent against a number that it knows beforehand. A slot therefore ends with its checksum XOR a number that
+follows from the directory's checksum and its position. The directory has a checksum of all pages, so a slot of another position
+or of other content fails, on every tier.
+
+The merged segments of the `archive` profile now take 9.0 TB. Poisson counts of 512 to 1,024 entries give 10 to 14% of padding (calculated). A resident index
+gains nothing for that, so segments below 128 shards, whose directories lookups do keep cached, have no slots.
+
+A cached merged segment keeps its shard list packed, with an offset for every eighth shard: about 28 bytes for each instead of 88.
+
 ## Other changes
 
 - A locator was the shortest key prefix within its row group. With an integer as the first key column, that often lacked only
   the last byte, and so spanned 256 values. The page has room for that byte anyway, so the locator now names the value.
+- A merge ran only while no partition needed a step, so the build of another index would have left a new month unmerged for 15 hours. They now alternate.
 - A lookup decoded a partition's whole manifest list. A page now keeps the offsets of long lists, and bisects them.
 - A map page counted twice in the catalog cache. Counting it only in its version was rejected: a replica releases the old
   version before it loads the new one, and would then read all pages again. So a cached version can pin evicted pages.
@@ -85,6 +101,6 @@ inserts of one row from 100 index objects to 1.
 - A merge runs on one thread, at about 3 million entries a second. After an exchange of 215 GB, lookups search 48 more
   segments for about 5 minutes, and one more for another 45. More threads would delay the writers that share their pool, and
   250 TB with 90 GB of new rows an hour need a third of a core on average.
-- A staging table's merged segment stays behind in an exchange.
+- A staging table's merged segment stays behind in an exchange. Moving it would help only if the exchange follows the load by over 5 minutes.
 - A partition's own segments grew by 16%, through their longer hashes.
 - The plan counts merged segments towards the table's last partition with rows, not by their own reads.

@@ -10,9 +10,9 @@
 namespace fenceline {
 namespace {
 
-constexpr std::size_t kThreadCount = 4;
+constexpr std::size_t kThreadCount = 8;
 constexpr std::size_t kMaxSizeInFlight = 384 << 20;
-constexpr std::size_t kMaxRangeCount = 96;
+constexpr std::size_t kMaxRangeCount = 128;
 constexpr Duration kReportInterval = std::chrono::seconds(10);
 /// The requests of this much time may be sent at once.
 constexpr Duration kMaxBurstDuration = std::chrono::milliseconds(250);
@@ -50,6 +50,29 @@ Task<Result<std::vector<ObjectReference>>> read_and_decode(ObjectReader& reader,
       const ObjectContent content,
       co_await reader.read_object(format_object_key(object.id), make_options(object.size)));
   co_return list_child_objects(object, content.bytes.get_view());
+}
+
+struct DecodedPage {
+  /// Each with its size.
+  std::vector<std::pair<ObjectId, std::uint64_t>> objects;
+  /// Empty at the end of the range.
+  std::string next_start_after;
+};
+
+/// Returns the first objects of the range (`start_after`, `last_key`].
+Task<Result<DecodedPage>> list_and_decode(ObjectWriter& lister, std::string start_after,
+                                          std::string last_key) {
+  CO_ASSIGN_OR_RETURN(const ListingPage page,
+                      co_await lister.list_page(std::string(kObjectPrefix), std::move(start_after),
+                                                make_options()));
+  DecodedPage decoded;
+  for (const auto& [key, size, entity_tag] : page.objects) {
+    if (key > last_key) continue;
+    if (const auto id = parse_object_key(key)) decoded.objects.emplace_back(*id, size);
+  }
+  if (page.is_truncated && page.objects.back().key < last_key)
+    decoded.next_start_after = page.objects.back().key;
+  co_return decoded;
 }
 
 }  // namespace
@@ -100,22 +123,18 @@ Task<Result<ObjectTable>> BulkReader::list_objects(std::uint64_t max_size) {
 Task<> BulkReader::list_range(Listing& listing, std::string start_after, std::string last_key) {
   while (listing.status && listing.objects.get_listed_size() <= listing.max_size) {
     co_await wait_for_request();
-    const Result<ListingPage> page = co_await asio::co_spawn(
-        threads_.get_next_executor(),
-        lister_.list_page(std::string(kObjectPrefix), start_after, make_options()),
+    const Result<DecodedPage> page = co_await asio::co_spawn(
+        threads_.get_next_executor(), list_and_decode(lister_, start_after, last_key),
         asio::use_awaitable);
     if (!page) {
       listing.status = std::unexpected(page.error());
       break;
     }
-    for (const auto& [key, size, entity_tag] : page->objects) {
-      if (key > last_key) continue;
-      if (const auto id = parse_object_key(key)) listing.objects.add_listed_object(*id, size);
-    }
+    for (const auto& [id, size] : page->objects) listing.objects.add_listed_object(id, size);
     report_progress(
         [&] { return fmt::format("listed_objects={}", listing.objects.get_listed_count()); });
-    if (!page->is_truncated || page->objects.back().key >= last_key) break;
-    start_after = page->objects.back().key;
+    if (page->next_start_after.empty()) break;
+    start_after = page->next_start_after;
     const auto middle_key = find_middle_key(start_after, last_key);
     if (!middle_key || listing.range_count == kMaxRangeCount) continue;
     ++listing.range_count;

@@ -202,6 +202,12 @@ class ArchiveJob {
     ASSIGN_OR_RETURN(report["steady"], measure_phase(options_.steady_seconds));
     auto build = asio::co_spawn(loop_.get_executor(), build_index(cluster_.primary_dsn, table),
                                 asio::use_future);
+    const std::string progress_query = "SELECT tuples_done FROM pg_stat_progress_create_index";
+    while (build.wait_for(std::chrono::milliseconds(50)) != std::future_status::ready) {
+      ASSIGN_OR_RETURN(const std::string rows,
+                       execute_script(cluster_.primary_dsn, progress_query));
+      if (!rows.empty()) break;
+    }
     ASSIGN_OR_RETURN(report["index_build"], measure_phase(options_.steady_seconds));
     for (const std::string& change : {dataset.format_add_partition(0, month),
                                       fmt::format("EXCHANGE PARTITION {} WITH TABLE {}", partition,
@@ -217,8 +223,7 @@ class ArchiveJob {
                      measure_phase(options_.after_job_seconds, /*is_last=*/true));
     if (build.wait_for(Duration()) == std::future_status::ready) RETURN_IF_ERROR(build.get());
     ASSIGN_OR_RETURN(const std::string progress,
-                     execute_script(cluster_.primary_dsn,
-                                    "SELECT tuples_done FROM pg_stat_progress_create_index"));
+                     execute_script(cluster_.primary_dsn, progress_query));
     report["indexed_rows"] = progress.empty() ? Json("all") : Json(std::stoull(progress));
     return report;
   }
