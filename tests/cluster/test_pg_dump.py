@@ -55,6 +55,10 @@ QUERIES = [
     "SELECT rolinherit, rolconfig, pg_has_role(rolname, 'readers', 'MEMBER'), defaclobjtype"
     " FROM pg_roles r JOIN pg_default_acl ON defaclrole = r.oid",
 ]
+DESCRIBE_COMMANDS = [
+    *(r"\d billing.debtors", r"\dv billing.*", r"\di billing.*", r"\d billing.by_customer"),
+    *(r"\dn billing", r"\du clerk", r"\drds clerk"),
+]
 EXCHANGE = """
     INSERT INTO staging_{0} VALUES (1, {0}); UPDATE marker SET generation = {0};
     ALTER TABLE lines EXCHANGE PARTITION lines_1 WITH TABLE staging_{0}; DROP TABLE staging_{0};
@@ -93,6 +97,11 @@ def test_dump_of_replica_restores_into_both_systems(source, cluster, postgres, t
         restore_script(dsn, roles.replace(f"BY {administrator}", f"BY {grantor}"))
         run_reference_program("pg_restore", "--exit-on-error", "-d", dsn, tmp_path / "dump")
         assert run_queries(dsn) == expected
+    descriptions = {
+        run_reference_program("psql", "-X", dsn, script="\n".join(DESCRIBE_COMMANDS))
+        for dsn in (postgres.dsn, cluster.get_dsn())
+    }
+    assert len(descriptions) == 1, "\n".join(descriptions)
 
 
 def test_dump_during_the_partition_job_has_one_position(source, postgres):

@@ -132,6 +132,7 @@ def test_three_part_names_accept_only_the_own_database(connection):
     [
         "INSERT INTO v VALUES (1)",
         "SELECT * FROM v FOR UPDATE",
+        "LOCK TABLE v",
         "CREATE VIEW w AS TABLE t WITH CHECK OPTION",
         "CREATE VIEW w WITH (security_barrier) AS TABLE t",
         "CREATE VIEW w AS TABLE t_1",

@@ -66,7 +66,8 @@ Status change_membership(Environment& environment, SystemDefinition& system,
 /// Only a superuser can change the parameters that only a superuser can set.
 Status change_settings(UserDefinition& role, const SetRoleSetting& statement,
                        const StatementContext& context) {
-  SessionSettings trial = *context.settings;
+  // A value must be valid at a login, whatever this session has set.
+  SessionSettings trial;
   trial.is_superuser = context.authorization->is_superuser;
   if (statement.name.empty()) {
     std::erase_if(role.settings, [&](const auto& entry) {
@@ -77,7 +78,7 @@ Status change_settings(UserDefinition& role, const SetRoleSetting& statement,
   if (is_transaction_mode(statement.name))
     return make_error(ErrorCode::kFeatureNotSupported, "a role cannot set {0}; set default_{0}",
                       statement.name);
-  const Result<SettingValue> current = get_setting(trial, statement.name);
+  const Result<SettingValue> current = get_setting(*context.settings, statement.name);
   std::string value = current ? current->value : "";
   if (!statement.values.empty()) value = join_setting_values(statement.name, statement.values);
   RETURN_IF_ERROR(apply_setting(trial, statement.name, value));

@@ -21,6 +21,9 @@ std::uint8_t get_sufficient_privileges(LockMode mode) {
 Task<Status> lock_named_table(StatementContext& context, const TableName& name, RelationLock lock) {
   CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, name));
   CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+  if (version->definition->view)
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "locking the view \"{}\" is not supported", name);
   const std::uint8_t sufficient = get_sufficient_privileges(lock.mode);
   const std::uint8_t held =
       sufficient & get_privileges(*context.authorization, *version->definition);
