@@ -6,3 +6,6 @@ dependencies:
   - python=3.13
   - asyncpg=0.31
   - psycopg2=2.9
+  - django=5.2
+  - alembic=1.18
+  - sqlalchemy=2.1

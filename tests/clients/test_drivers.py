@@ -10,6 +10,7 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict
 from support.client_schema import create_schema
 from support.cluster import Cluster
+from support.postgres import Postgres
 from support.programs import JDBC_DRIVER
 from support.transaction_waits import count_transaction_waits
 from support.waiting import wait_until
@@ -88,6 +89,23 @@ def test_jdbc_retry_with_generated_keys_uses_the_migrated_type(tmp_path, scenari
 )
 def test_driver_matches_postgres(servers, command):
     assert run_driver(servers[0], command) == run_driver(servers[1], command)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        [PYTHON, DIRECTORY / "alembic_client.py"],
+        ["node", DIRECTORY / "knex_client.mjs"],
+    ],
+    ids=["alembic", "knex"],
+)
+def test_migration_tool_matches_postgres(start_cluster, tmp_path_factory, monkeypatch, command):
+    outputs = []
+    with Postgres("fsync=off") as reference:
+        for dsn in (start_cluster(replicas=0).get_dsn(), reference.dsn):
+            monkeypatch.chdir(tmp_path_factory.mktemp("project"))
+            outputs.append(run_driver({"password": "", **conninfo_to_dict(dsn)}, command))
+    assert outputs[0] == outputs[1]
 
 
 @pytest.mark.parametrize(
