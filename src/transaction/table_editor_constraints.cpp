@@ -86,7 +86,6 @@ Task<Status> TableEditor::drop_primary_key() {
 
 Task<Status> TableEditor::rewrite_column(ColumnDefinition column, RowConversion convert_rows) {
   TableVersion source = make_version();
-  column.initial_value = Null();
   const std::size_t index = definition_.get_column_index(column.id);
   definition_.columns[index] = std::move(column);
   co_return add_table_subject(

@@ -225,6 +225,14 @@ def test_widening_keeps_the_blocks_and_their_history(connection):
             connection.execute(f"ALTER TABLE p {change}; {restore}")
 
 
+def test_restored_partition_has_the_converted_default_of_a_later_column(connection):
+    connection.execute(PARTITIONED)
+    restore = f"RESTORE TABLE p PARTITION low FOR SYSTEM_VERSION AS OF {fetch_lsn(connection)}"
+    connection.execute("ALTER TABLE p ADD later int DEFAULT 5; ALTER TABLE p ALTER later TYPE text")
+    connection.execute(restore)
+    assert connection.execute("SELECT DISTINCT later FROM p").fetchall() == [("5",)]
+
+
 def test_installed_rows_respect_the_default_partition(connection):
     connection.execute(f"{PARTITIONED}; CREATE TABLE u (LIKE p); INSERT INTO u VALUES (NULL), (9)")
     past = f"FOR SYSTEM_VERSION AS OF {fetch_lsn(connection)}"

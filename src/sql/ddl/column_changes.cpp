@@ -42,6 +42,26 @@ struct ColumnComputation {
   std::string expression;
 };
 
+/// Returns the new `initial_value`, which RESTORE gives the rows of a partition that is older than
+/// the column.
+Task<Result<Value>> convert_initial_value(const ColumnComputation& computation) {
+  constexpr std::size_t kMaxSize = 1024;
+  const ColumnDefinition& former = computation.source->columns[computation.index];
+  if (is_null(former.initial_value)) co_return Null();
+  // An expression that reads another column fails, as it may for this value.
+  const auto table = std::make_shared<const TableDefinition>(TableDefinition{.columns = {former}});
+  const std::vector<Value> row{former.initial_value};
+  const RowBatch rows = make_row_batch({&former.type, 1}, {&row, 1});
+  const Result<ColumnVector> values = co_await computation.environment.planner.compute_column(
+      computation.expression, computation.target->columns[computation.index].type, table, rows,
+      computation.environment.context);
+  if (!values &&
+      std::ranges::contains(std::array{ErrorCode::kOutOfMemory, ErrorCode::kQueryCanceled},
+                            values.error().code))
+    co_return std::unexpected(values.error());
+  co_return values && values->bytes.size() <= kMaxSize ? values->get_value(0) : Value();
+}
+
 /// Replaces the column with the ID of `column`, and its value in each row by that of `expression`.
 Task<Status> recompute_column(const Environment& environment, TableEditor& editor,
                               ColumnDefinition column, std::string expression) {
@@ -56,6 +76,7 @@ Task<Status> recompute_column(const Environment& environment, TableEditor& edito
                                       index,       std::move(expression)};
   const TableEditor::RowConversion convert_rows =
       std::bind_front(&ColumnComputation::convert_rows, &computation);
+  CO_ASSIGN_OR_RETURN(column.initial_value, co_await convert_initial_value(computation));
   co_return co_await editor.rewrite_column(std::move(column), convert_rows);
 }
 
