@@ -30,6 +30,23 @@ std::vector<KeyRange> make_ranges(Comparison comparison, EncodedKey key) {
   return ranges;
 }
 
+/// `prefix` holds the keys that begin with its lower bound.
+void extend_prefix(KeyRange& prefix, const KeyRange& range) {
+  if (range.upper) prefix.upper.emplace(prefix.lower) += *range.upper;
+  prefix.lower += range.lower;
+}
+
+/// Replaces each of `prefixes` with its extension by each of `ranges`.
+void extend_prefixes(std::vector<KeyRange>& prefixes, std::span<const KeyRange> ranges) {
+  if (ranges.size() == 1) {
+    for (KeyRange& prefix : prefixes) extend_prefix(prefix, ranges.front());
+    return;
+  }
+  for (const KeyRange& prefix : std::exchange(prefixes, {})) {
+    for (const KeyRange& range : ranges) extend_prefix(prefixes.emplace_back(prefix), range);
+  }
+}
+
 }  // namespace
 
 std::vector<KeyRange> intersect_ranges(std::span<const KeyRange> left,
@@ -149,14 +166,7 @@ PrimaryKeyRanges derive_key_ranges(const ScanConstraints& constraints,
           std::max(result.bound_column_count, result.column_count + row.column_count);
     }
     // Each range so far is one key prefix, which this column's ranges extend.
-    std::vector<KeyRange> ranges;
-    for (const KeyRange& prefix : result.ranges) {
-      for (const KeyRange& range : column_ranges) {
-        ranges.push_back(
-            {prefix.lower + range.lower, range.upper ? prefix.lower + *range.upper : prefix.upper});
-      }
-    }
-    result.ranges = std::move(ranges);
+    extend_prefixes(result.ranges, column_ranges);
     ++result.column_count;
     if (!constraint->has_only_points) break;
   }
