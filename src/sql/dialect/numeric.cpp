@@ -127,6 +127,10 @@ int Numeric::get_exponent() const {
 
 Numeric Numeric::rescale(int scale, RoundingMode mode) const {
   if (scale >= scale_) return Numeric(unscaled_ * get_power_of_ten(scale - scale_), scale);
+  if (const std::optional<Int128> narrow = get_narrow_unscaled();
+      narrow && scale >= 0 && scale_ - scale <= kMaxNumericPrecision)
+    return Numeric(divide_rounding(*narrow, fenceline::get_power_of_ten(scale_ - scale), mode),
+                   scale);
   Integer rounded = divide_rounding(unscaled_, get_power_of_ten(scale_ - scale), mode);
   if (scale >= 0) return Numeric(std::move(rounded), scale);
   return Numeric(rounded * get_power_of_ten(-scale));

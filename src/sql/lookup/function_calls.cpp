@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "catalog/catalog_snapshot.h"
+#include "schema/datetime_text.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/sql_exception.h"
 #include "sql/lookup/expression.h"
@@ -229,6 +230,20 @@ Function compile_generic_call(Bound call, Arguments arguments) {
   return compile_concat(call->name == "concat_ws", std::move(arguments));
 }
 
+/// Casts a date to a timestamp. Calls the kernel only for a distant date, or a zone other than UTC.
+Function compile_date_cast(const FunctionSignature& cast, Expression argument) {
+  constexpr std::int64_t kMaxDayCount = 500'000;
+  return make_strict(std::move(argument), [call = compile_kernel_call(cast, {Expression()}),
+                                           has_zone = cast.result_type.id == kTimestampTz](
+                                              const Datum& day, Evaluation& evaluation) {
+    if (day.number >= -kMaxDayCount && day.number <= kMaxDayCount &&
+        (!has_zone || evaluation.context.settings->format_options.time_zone == absl::UTCTimeZone()))
+      return Datum(day.number * kMicrosecondsPerDay);
+    const Row row{.values = &day};
+    return call(&row, evaluation);
+  });
+}
+
 }  // namespace
 
 Function compile_cast(const DataType& source, const DataType& target, Expression argument) {
@@ -251,8 +266,10 @@ Function compile_cast(const DataType& source, const DataType& target, Expression
   if (is_exact_number_type(source.id) && is_float_type(target.id))
     return compile_input(target, {compile_output(source, std::move(argument))});
   for (const FunctionSignature& cast : dialect::find_builtin_functions("cast")) {
-    if (cast.argument_types[0] == source && cast.result_type == target)
-      return compile_kernel_call(cast, {std::move(argument)});
+    if (cast.argument_types[0] != source || cast.result_type != target) continue;
+    if (source.id == kDate && (target.id == kTimestamp || target.id == kTimestampTz))
+      return compile_date_cast(cast, std::move(argument));
+    return compile_kernel_call(cast, {std::move(argument)});
   }
   decline_lookup();
 }

@@ -166,6 +166,8 @@ std::string format_number(std::string_view text, const NumberPattern& pattern) {
   const std::string cells = lay_out_digits(text, pattern);
   const std::string_view padding = pattern.omits_padding ? "" : " ";
   const auto [prefix, suffix] = get_anchored_signs(pattern.sign, is_negative, padding);
+  const std::size_t first_digit = std::string_view(cells).find_first_not_of(' ');
+  const std::size_t last_digit = std::string_view(cells).find_last_not_of(' ');
   std::string output;
   std::size_t index = 0;
   for (const auto& [symbol, literal] : pattern.items) {
@@ -186,9 +188,9 @@ std::string format_number(std::string_view text, const NumberPattern& pattern) {
         output += is_negative ? '-' : '+';
         break;
       default:
-        if (index == cells.find_first_not_of(' ')) output += prefix;
-        output += cells[index] == ' ' ? padding : std::string_view(&cells[index], 1);
-        if (index++ == cells.find_last_not_of(' ')) output += suffix;
+        if (index == first_digit) output += prefix;
+        if (cells[index] != ' ' || !pattern.omits_padding) output += cells[index];
+        if (index++ == last_digit) output += suffix;
     }
   }
   return output;
