@@ -114,6 +114,14 @@ def test_dependencies_survive_a_restart(start_cluster):
             connection.execute("DROP TABLE t")
 
 
+def test_refuses_exponential_expansion(connection):
+    with expect_error("54001"), connection.transaction():
+        connection.execute("CREATE TABLE level_0 (id int)")
+        for level in range(2):
+            inputs = " UNION ALL ".join([f"TABLE level_{level}"] * 70)
+            connection.execute(f"CREATE VIEW level_{level + 1} AS {inputs}")
+
+
 def test_three_part_names_accept_only_the_own_database(connection):
     name = f'"{connection.info.dbname}".public.qualified'
     connection.execute(

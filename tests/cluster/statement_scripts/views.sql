@@ -9,6 +9,8 @@ CREATE VIEW natural_join AS SELECT note FROM u NATURAL JOIN t
 CREATE VIEW grouped AS SELECT t.id, name, count(note) FROM t LEFT JOIN u AS x (k) ON t_id = t.id GROUP BY t.id
 CREATE VIEW correlated AS WITH c AS (SELECT u.* FROM u) SELECT id FROM t WHERE EXISTS (SELECT * FROM c, u WHERE c.t_id = t.id AND name = 'b')
 CREATE VIEW constants AS VALUES (1, 'a') UNION ALL SELECT 2, relname FROM pg_class WHERE relname = 'positive'
+CREATE VIEW earlier.activity AS SELECT pid FROM pg_stat_get_activity(NULL)
+SELECT count(*) FROM earlier.activity WHERE pid = pg_backend_pid()
 CREATE VIEW repeated AS SELECT id, id FROM t
 CREATE VIEW surplus (a, b) AS SELECT 1
 CREATE VIEW absent AS SELECT * FROM absent

@@ -58,8 +58,12 @@ const BoundQuery* bind_monitoring_function(const Expression& call, Scope& scope)
   } else if (argument_type || !std::ranges::equal(arguments, expected_arguments, has_value)) {
     throw_unsupported(fmt::format("{}() with these arguments", call.text), call.position);
   }
-  return bind_query(binder.scratch.create_object(parse_statement(query, binder.scratch))->query,
-                    root);
+  // Positions in `query` mean nothing in the text of the statement.
+  RecordedNames* const names = std::exchange(binder.names, nullptr);
+  const BoundQuery* bound =
+      bind_query(binder.scratch.create_object(parse_statement(query, binder.scratch))->query, root);
+  binder.names = names;
+  return bound;
 }
 
 }  // namespace fenceline::dialect

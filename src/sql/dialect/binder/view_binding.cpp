@@ -11,6 +11,9 @@
 namespace fenceline::dialect {
 namespace {
 
+/// A view that names another one twice doubles the number at each level.
+constexpr std::size_t kMaxRelationCount = 4000;
+
 /// Returns the empty name for a column that needs no qualifier, or cannot have one.
 std::string_view find_qualifier(const Scope& owner, const ScopeColumn& column) {
   if (owner.tables.size() == 1) return "";
@@ -33,14 +36,19 @@ const BoundQuery* bind_stored_query(Binder& binder, const Relation& relation,
                 "infinite recursion detected in rules for relation \"{}\"",
                 relation.table->name.name);
   }
-  check_nesting_depth(binder.nesting_depth += syntax.nesting_depth);
+  if (binder.statement.relations.size() > kMaxRelationCount) {
+    throw_error(ErrorCode::kStatementTooComplex,
+                "the views of a statement name more than {} relations", kMaxRelationCount);
+  }
+  const std::size_t outer_depth = binder.nesting_depth;
+  check_nesting_depth(binder.nesting_depth += syntax.nesting_depth + 1);
   binder.open_views.push_back(&relation);
   Scope root{binder};
   BoundQuery* query = bind_query(syntax.query, root);
   for (const auto& [output, column] : std::views::zip(query->outputs, relation.columns))
     output.name = column.name;
   binder.open_views.pop_back();
-  binder.nesting_depth -= syntax.nesting_depth;
+  binder.nesting_depth = outer_depth;
   return query;
 }
 
