@@ -124,6 +124,7 @@ enum class ErrorCode : std::uint8_t {
   kUntranslatableCharacter,
   kForeignKeyViolation,
   kInvalidForeignKey,
+  kRestrictViolation,
 };
 
 }  // namespace fenceline

@@ -99,6 +99,8 @@ std::string_view get_sqlstate(ErrorCode code) {
       return "23503";
     case kInvalidForeignKey:
       return "42830";
+    case kRestrictViolation:
+      return "23001";
     case kSequenceLimitExceeded:
       return "2200H";
     case kNotNullViolation:

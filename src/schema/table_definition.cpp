@@ -125,6 +125,53 @@ Result<const UserType*> decode_user_type(const proto::UserType& message) {
   return intern_user_type(std::move(type));
 }
 
+void encode_foreign_key(const ForeignKeyDefinition& key, proto::ForeignKeyDefinition& message) {
+  message.set_name(key.name);
+  for (const ColumnId id : key.columns) message.add_column_ids(id.value);
+  message.set_referenced_table_id(key.referenced_table.value);
+  for (const ColumnId id : key.referenced_columns) message.add_referenced_column_ids(id.value);
+  message.set_update_action(std::to_underlying(key.update_action));
+  message.set_delete_action(std::to_underlying(key.delete_action));
+  message.set_is_match_full(key.is_match_full);
+  message.set_is_deferrable(key.is_deferrable);
+  message.set_is_initially_deferred(key.is_initially_deferred);
+  message.set_is_enforced(key.is_enforced);
+  message.set_is_validated(key.is_validated);
+  message.set_comment(key.comment);
+}
+
+Result<ReferentialAction> decode_action(std::uint32_t code) {
+  using enum ReferentialAction;
+  for (const ReferentialAction action : {kNoAction, kRestrict, kCascade, kSetNull, kSetDefault}) {
+    if (static_cast<std::uint32_t>(action) == code) return action;
+  }
+  return make_error(ErrorCode::kCorruptData, "foreign key has the unknown action={}", code);
+}
+
+Result<ForeignKeyDefinition> decode_foreign_key(const proto::ForeignKeyDefinition& message,
+                                                const TableDefinition& definition) {
+  if (message.column_ids().empty() ||
+      message.column_ids_size() != message.referenced_column_ids_size()) {
+    return make_error(ErrorCode::kCorruptData,
+                      "foreign key has column_count={} and referenced_column_count={}",
+                      message.column_ids_size(), message.referenced_column_ids_size());
+  }
+  ForeignKeyDefinition key{.name = message.name(),
+                           .referenced_table = {message.referenced_table_id()},
+                           .is_match_full = message.is_match_full(),
+                           .is_deferrable = message.is_deferrable(),
+                           .is_initially_deferred = message.is_initially_deferred(),
+                           .is_enforced = message.is_enforced(),
+                           .is_validated = message.is_validated(),
+                           .comment = message.comment()};
+  ASSIGN_OR_RETURN(key.columns, decode_column_ids(message.column_ids(), definition));
+  for (const std::uint32_t id : message.referenced_column_ids())
+    key.referenced_columns.push_back({id});
+  ASSIGN_OR_RETURN(key.update_action, decode_action(message.update_action()));
+  ASSIGN_OR_RETURN(key.delete_action, decode_action(message.delete_action()));
+  return key;
+}
+
 void encode_sequence(const SequenceDefinition& sequence, proto::SequenceDefinition& message) {
   message.set_type_oid(std::to_underlying(sequence.type));
   message.set_start(sequence.start);
@@ -257,6 +304,8 @@ void encode_definition(const TableDefinition& definition, proto::TableDefinition
     index_message.set_constraint_comment(index.comments.constraint);
   }
   for (const CheckDefinition& check : definition.checks) encode_check(check, *message.add_checks());
+  for (const ForeignKeyDefinition& key : definition.foreign_keys)
+    encode_foreign_key(key, *message.add_foreign_keys());
   if (definition.view) encode_view(*definition.view, *message.mutable_view());
   if (definition.user_type) encode_user_type(*definition.user_type, *message.mutable_user_type());
   message.set_has_default_partition(definition.has_default_partition);
@@ -323,6 +372,9 @@ Result<TableDefinition> decode_definition(const proto::TableDefinition& message)
     ASSIGN_OR_RETURN(auto columns, decode_column_ids(check.column_ids(), definition));
     definition.checks.push_back({check.name(), check.expression(), std::move(columns),
                                  check.is_validated(), check.comment()});
+  }
+  for (const proto::ForeignKeyDefinition& key : message.foreign_keys()) {
+    ASSIGN_OR_RETURN(definition.foreign_keys.emplace_back(), decode_foreign_key(key, definition));
   }
   if (message.has_sequence()) {
     ASSIGN_OR_RETURN(definition.sequence, decode_sequence(message.sequence()));

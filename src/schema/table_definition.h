@@ -99,6 +99,40 @@ struct CheckDefinition {
   friend bool operator==(const CheckDefinition&, const CheckDefinition&) = default;
 };
 
+/// PostgreSQL's `confdeltype`. The values are stored.
+enum class ReferentialAction : char {
+  kNoAction = 'a',
+  kRestrict = 'r',
+  kCascade = 'c',
+  kSetNull = 'n',
+  kSetDefault = 'd',
+};
+
+struct ForeignKeyDefinition {
+  /// Whether both accept the same rows of one table.
+  bool has_same_condition(const ForeignKeyDefinition& other) const {
+    return columns == other.columns && referenced_table == other.referenced_table &&
+           referenced_columns == other.referenced_columns && is_match_full == other.is_match_full;
+  }
+
+  std::string name;
+  std::vector<ColumnId> columns;
+  TableId referenced_table;
+  /// Those of a primary key or a unique index, in the order of `columns`.
+  std::vector<ColumnId> referenced_columns;
+  ReferentialAction update_action = ReferentialAction::kNoAction;
+  ReferentialAction delete_action = ReferentialAction::kNoAction;
+  bool is_match_full = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  bool is_enforced = true;
+  /// False after NOT VALID or NOT ENFORCED.
+  bool is_validated = true;
+  std::string comment;
+
+  friend bool operator==(const ForeignKeyDefinition&, const ForeignKeyDefinition&) = default;
+};
+
 /// The transactional part of a sequence. Its position is in the counter `counter_id`.
 struct SequenceDefinition {
   TypeId type = TypeId::kBigint;
@@ -200,6 +234,8 @@ struct TableDefinition {
   const UserType* user_type = nullptr;
   /// Set if this relation is a view, which stores no rows.
   std::optional<ViewDefinition> view;
+  /// In the order of their creation, which is that of their checks.
+  std::vector<ForeignKeyDefinition> foreign_keys;
 
   bool is_table() const { return !sequence && !view && user_type == nullptr; }
   std::optional<std::size_t> find_column_index(std::string_view name) const;

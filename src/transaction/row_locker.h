@@ -12,6 +12,11 @@ struct KeyLock : RowKey {
   LockMode mode = LockMode::kAccessShare;
 };
 
+/// Returns the lock of the value that `row` has in the unique `index` of `table`, or nothing if a
+/// part of that value is NULL.
+std::optional<LockTarget> make_unique_target(const TableState& table, const IndexDefinition& index,
+                                             std::span<const Value> row);
+
 /// Locks the keys and the partitions that a statement has found in an open table, and checks that
 /// the statement has read their newest state; see write_history.h.
 ///
@@ -40,9 +45,11 @@ class RowLocker {
 
   /// `keys` are sorted. `were_read` is false if the statement does not depend on their state. In a
   /// table without a primary key they are those of new rows, and only their partitions count.
+  /// `unique_values` are the sorted locks of those that these rows gain or lose.
   /// Errors: those of `LockSet::acquire_lock` too.
   Task<Status> lock_keys(TableId table, std::span<const KeyLock> keys, bool were_read,
-                         LockWaitPolicy policy = LockWaitPolicy::kWait);
+                         LockWaitPolicy policy = LockWaitPolicy::kWait,
+                         std::span<const LockTarget> unique_values = {});
   /// `partitions` are sorted indexes, and `mode` is kShared or kExclusive.
   Task<Status> lock_partitions(TableId table, std::span<const std::uint32_t> partitions,
                                LockMode mode, bool were_read,

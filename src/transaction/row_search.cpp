@@ -4,19 +4,22 @@
 #include <ranges>
 
 #include "common/concurrency.h"
+#include "transaction/row_visitor.h"
+#include "transaction/unique_check.h"
 
 namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 64;
 
-/// Reads the key columns of the row groups that some items lie in, each row group once.
+/// Reads `columns` of the row groups that some items lie in, each row group once.
 class KeyReader {
  public:
   KeyReader(CacheReader cache, const std::shared_ptr<const TableVersion>& table,
-            std::size_t item_count)
+            std::span<const ColumnId> columns, std::size_t item_count)
       : cache_(cache),
-        scan_(cache, table, table->definition->primary_key, exclude_partitions(*table->definition)),
+        columns_(columns),
+        scan_(cache, table, columns, exclude_partitions(*table->definition)),
         locations_(item_count) {}
 
   /// Finds the first row group of `partition` that `precedes(last_key, end_ordinal)` rejects.
@@ -40,6 +43,17 @@ class KeyReader {
     FENCELINE_ASSERT(group != block->row_groups.end());
     locations_[item] = {partition, block, &*group, entry->first_row};
     co_return Status();
+  }
+
+  /// `rows` are the items.
+  Task<Status> locate_rows(std::span<const RowId> rows) {
+    const auto start_search = [&](std::size_t item) {
+      const auto precedes = [row = rows[item]](std::string_view, std::uint64_t end_ordinal) {
+        return end_ordinal <= get_row_ordinal(row);
+      };
+      return locate_item(item, get_row_partition(rows[item]), precedes);
+    };
+    co_return co_await run_concurrently(rows.size(), kMaxConcurrentReads, start_search);
   }
 
   /// Calls `visit(item, location, batch)` for each item that has a row group.
@@ -70,12 +84,13 @@ class KeyReader {
     CO_ASSIGN_OR_RETURN(const RowBatch batch,
                         co_await scan_.get_reader().read_row_group(
                             *location.block, *location.row_group, scan_.compute_placement(location),
-                            scan_.get_table().definition->primary_key, options));
+                            columns_, options));
     for (const std::size_t item : items) visit(item, location, batch);
     co_return Status();
   }
 
   const CacheReader cache_;
+  const std::span<const ColumnId> columns_;
   const TableScan scan_;
   std::vector<RowGroupLocation> locations_;
   std::map<std::uint32_t, ManifestEntries> manifest_entries_;
@@ -87,13 +102,28 @@ EncodedKey encode_key(const RowBatch& batch, std::size_t row) {
   return key;
 }
 
+/// Each constraint holds the values that one column has in `values`.
+ScanConstraints make_value_lists(const TableDefinition& definition,
+                                 std::span<const ColumnId> columns,
+                                 std::span<const EncodedKey> values) {
+  std::vector<std::vector<Value>> lists(columns.size());
+  for (const EncodedKey& key : values) {
+    for (auto&& [list, value] : std::views::zip(lists, decode_unique_key(key, definition, columns)))
+      list.push_back(std::move(value));
+  }
+  ScanConstraints constraints;
+  for (const auto& [column, list] : std::views::zip(columns, lists))
+    constraints.add_value_list(column, list);
+  return constraints;
+}
+
 }  // namespace
 
 Task<Result<std::vector<std::optional<RowId>>>> find_row_ids(
     CacheReader cache, std::shared_ptr<const TableVersion> table, std::span<const RowKey> keys) {
   std::vector<std::optional<RowId>> rows(keys.size());
   if (keys.empty()) co_return rows;
-  KeyReader reader(cache, table, keys.size());
+  KeyReader reader(cache, table, table->definition->primary_key, keys.size());
   const auto start_search = [&](std::size_t item) {
     const auto precedes = [&key = keys[item].key](std::string_view last_key, std::uint64_t) {
       return last_key < key;
@@ -116,14 +146,8 @@ Task<Result<std::vector<RowKey>>> read_row_keys(CacheReader cache,
                                                 std::span<const RowId> rows) {
   std::vector<RowKey> keys(rows.size());
   if (rows.empty()) co_return keys;
-  KeyReader reader(cache, table, rows.size());
-  const auto start_search = [&](std::size_t item) {
-    const auto precedes = [row = rows[item]](std::string_view, std::uint64_t end_ordinal) {
-      return end_ordinal <= get_row_ordinal(row);
-    };
-    return reader.locate_item(item, get_row_partition(rows[item]), precedes);
-  };
-  CO_RETURN_IF_ERROR(co_await run_concurrently(rows.size(), kMaxConcurrentReads, start_search));
+  KeyReader reader(cache, table, table->definition->primary_key, rows.size());
+  CO_RETURN_IF_ERROR(co_await reader.locate_rows(rows));
   const auto read = [&](std::size_t item, const RowGroupLocation& group, const RowBatch& batch) {
     const auto row = static_cast<std::size_t>(rows[item] - group.get_row_id(0));
     keys[item] = {get_row_partition(rows[item]), encode_key(batch, row)};
@@ -131,6 +155,77 @@ Task<Result<std::vector<RowKey>>> read_row_keys(CacheReader cache,
   CO_RETURN_IF_ERROR(co_await reader.visit_items(read));
   FENCELINE_ASSERT(std::ranges::none_of(keys, &EncodedKey::empty, &RowKey::key));
   co_return keys;
+}
+
+Task<Result<std::vector<std::vector<Value>>>> read_row_values(
+    CacheReader cache, std::shared_ptr<const TableVersion> table, std::span<const RowId> rows,
+    std::span<const ColumnId> columns) {
+  std::vector<std::vector<Value>> values(rows.size());
+  if (rows.empty()) co_return values;
+  KeyReader reader(cache, table, columns, rows.size());
+  CO_RETURN_IF_ERROR(co_await reader.locate_rows(rows));
+  const auto read = [&](std::size_t item, const RowGroupLocation& group, const RowBatch& batch) {
+    for (const auto& column : batch.columns)
+      values[item].push_back(
+          column->get_value(static_cast<std::size_t>(rows[item] - group.get_row_id(0))));
+  };
+  CO_RETURN_IF_ERROR(co_await reader.visit_items(read));
+  FENCELINE_ASSERT(std::ranges::none_of(values, &std::vector<Value>::empty));
+  co_return values;
+}
+
+std::vector<Value> decode_unique_key(std::string_view key, const TableDefinition& definition,
+                                     std::span<const ColumnId> columns) {
+  std::vector<Value> values;
+  for (const ColumnId id : columns)
+    values.push_back(
+        consume_key_value(key, definition.get_column(id).type.get_physical_type()).value());
+  return values;
+}
+
+Task<Status> visit_matching_rows(WriterServices services, std::shared_ptr<const TableVersion> table,
+                                 std::span<const ColumnId> columns,
+                                 std::span<const EncodedKey> values, const MatchVisitor& visit) {
+  const TableDefinition& definition = *table->definition;
+  const auto value_indexes = std::views::iota(0UZ, columns.size()) | std::ranges::to<std::vector>();
+  auto read_columns = std::ranges::to<std::vector>(columns);
+  std::vector<std::size_t> key_indexes;
+  for (const ColumnId id : definition.primary_key) {
+    if (!std::ranges::contains(read_columns, id)) read_columns.push_back(id);
+    key_indexes.push_back(std::ranges::find(read_columns, id) - read_columns.begin());
+  }
+  TableScan scan(services.cache, table, read_columns,
+                 make_value_lists(definition, columns, values));
+  if (scan.can_apply_index()) CO_RETURN_IF_ERROR(co_await scan.apply_index());
+  bool is_searching = true;
+  for (const std::size_t partition : scan.get_partitions()) {
+    const auto search_batches = [&](std::span<const RowBatch> batches) {
+      EncodedKey value;
+      for (const RowBatch& batch : batches) {
+        for (std::size_t row = batch.offset; is_searching && row < batch.offset + batch.row_count;
+             ++row) {
+          if (!encode_unique_key(value, batch, value_indexes, row) ||
+              !std::ranges::binary_search(values, value))
+            continue;
+          RowKey key{static_cast<std::uint32_t>(partition)};
+          encode_unique_key(key.key, batch, key_indexes, row);
+          is_searching = visit(value, std::move(key));
+        }
+      }
+      // Only an error ends the scan of a partition.
+      return is_searching ? Status() : std::unexpected(Error());
+    };
+    const std::function<Task<Status>(std::span<const RowBatch>)> start_search =
+        [&](std::span<const RowBatch> batches) {
+          std::size_t size = 0;
+          for (const RowBatch& batch : batches) size += batch.row_count * sizeof(EncodedKey);
+          return services.compute(size, [&, batches] { return search_batches(batches); });
+        };
+    const Status status = co_await visit_partition_rows(scan, partition, start_search);
+    if (!is_searching) break;
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
 }
 
 }  // namespace fenceline

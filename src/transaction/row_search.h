@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "block_storage/partition_writer.h"
 #include "catalog/table_scan.h"
 #include "transaction/pending_rows.h"
 
@@ -25,5 +26,23 @@ Task<Result<std::vector<std::optional<RowId>>>> find_row_ids(
 Task<Result<std::vector<RowKey>>> read_row_keys(CacheReader cache,
                                                 std::shared_ptr<const TableVersion> table,
                                                 std::span<const RowId> rows);
+
+/// Returns the values of `columns` in each of `rows`. The table needs no primary key.
+Task<Result<std::vector<std::vector<Value>>>> read_row_values(
+    CacheReader cache, std::shared_ptr<const TableVersion> table, std::span<const RowId> rows,
+    std::span<const ColumnId> columns);
+
+/// Receives one of the searched values and a row that has it, whose key is empty in a table without
+/// a primary key. Returns false to end the search.
+using MatchVisitor = std::function<bool(const EncodedKey&, RowKey)>;
+
+/// Finds the rows whose `columns` have one of `values`, which are sorted.
+Task<Status> visit_matching_rows(WriterServices services, std::shared_ptr<const TableVersion> table,
+                                 std::span<const ColumnId> columns,
+                                 std::span<const EncodedKey> values, const MatchVisitor& visit);
+
+/// The inverse of `encode_unique_key`.
+std::vector<Value> decode_unique_key(std::string_view key, const TableDefinition& definition,
+                                     std::span<const ColumnId> columns);
 
 }  // namespace fenceline

@@ -88,7 +88,7 @@ Result<SpilledChunk> SpillFile::write_chunk(std::span<const ColumnVector> column
   return chunk;
 }
 
-Result<std::vector<ColumnVector>> SpillFile::take_chunk(const SpilledChunk& chunk) const {
+Result<std::vector<ColumnVector>> SpillFile::read_chunk(const SpilledChunk& chunk) const {
   const std::optional<std::string> frame = file_.read(chunk.offset, chunk.frame_size);
   const bool is_intact = frame && compute_checksum(*frame) == chunk.checksum;
   const auto bytes = is_intact ? decompress_bytes(*frame, chunk.size) : std::nullopt;
@@ -98,8 +98,13 @@ Result<std::vector<ColumnVector>> SpillFile::take_chunk(const SpilledChunk& chun
         "a spill file in \"{}\" is unreadable or damaged at offset={}; check the disk", directory_,
         chunk.offset);
   }
-  file_.release_range(chunk.offset, round_to_pages(chunk.frame_size));
   return decode_columns(*bytes);
+}
+
+Result<std::vector<ColumnVector>> SpillFile::take_chunk(const SpilledChunk& chunk) const {
+  ASSIGN_OR_RETURN(std::vector<ColumnVector> columns, read_chunk(chunk));
+  file_.release_range(chunk.offset, round_to_pages(chunk.frame_size));
+  return columns;
 }
 
 }  // namespace fenceline

@@ -29,7 +29,9 @@ class SpillFile {
 
   /// Errors: kDiskFull; kIoError.
   Result<SpilledChunk> write_chunk(std::span<const ColumnVector> columns);
-  /// Returns the columns, and frees their disk space. Errors: kIoError, also for damaged bytes.
+  /// Errors: kIoError, also for damaged bytes.
+  Result<std::vector<ColumnVector>> read_chunk(const SpilledChunk& chunk) const;
+  /// Like `read_chunk`, and frees the disk space.
   Result<std::vector<ColumnVector>> take_chunk(const SpilledChunk& chunk) const;
 
  private:

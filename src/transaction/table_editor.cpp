@@ -134,6 +134,7 @@ Status TableEditor::drop_column(std::string_view name) {
   };
   if (std::erase_if(definition_.indexes, uses_column) > 0) discard_dropped_indexes();
   std::erase_if(definition_.checks, has_column);
+  std::erase_if(definition_.foreign_keys, has_column);
   std::erase_if(definition_.columns, [&](const auto& other) { return other.id == id; });
   return {};
 }

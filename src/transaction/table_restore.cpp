@@ -24,6 +24,7 @@ TableDefinition project_definition(const TableVersion& past, const TableDefiniti
   const std::vector<ColumnDefinition> past_columns =
       std::exchange(projected.columns, current.columns);
   projected.next_column_id = current.next_column_id;
+  projected.foreign_keys.clear();
   for (ColumnDefinition& column : projected.columns) {
     const auto past_column = std::ranges::find(past_columns, column.id, &ColumnDefinition::id);
     if (past_column == past_columns.end()) {
@@ -120,6 +121,8 @@ Task<Status> TableEditor::restore_table(const TableState& past, Lsn lsn) {
       discard_content(transaction_.get_writer_services().sink, partition.content);
   }
   definition_.checks = source.checks;
+  // The former ones may refer to tables and columns that no longer exist.
+  definition_.foreign_keys = current.foreign_keys;
   // Not earlier, because an installation rewrites the manifests if the definitions differ.
   definition_.next_column_id = std::max(definition_.next_column_id, current.next_column_id);
   co_return Status();

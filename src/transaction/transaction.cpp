@@ -134,8 +134,11 @@ void Transaction::update_table(TableEntry entry, TableVersion version, ChangeKin
   } else {
     version.origin.reset();
   }
-  if (kind == ChangeKind::kStructure)
+  if (kind == ChangeKind::kStructure) {
     entry.definition_version = entry.definition_version.get_next();
+    replaced_tables_.try_emplace(
+        id, write_set_.is_open(id) ? write_set_.get_table(id).current : std::nullopt);
+  }
   write_set_.set_state(
       id, TableState{std::move(entry), std::make_shared<TableVersion>(std::move(version))});
 }
@@ -143,6 +146,7 @@ void Transaction::update_table(TableEntry entry, TableVersion version, ChangeKin
 void Transaction::drop_table(TableId table) {
   const std::shared_ptr<const TableVersion> version = write_set_.find_version(table);
   FENCELINE_ASSERT(!is_committing_ && version != nullptr);
+  replaced_tables_.try_emplace(table, write_set_.get_table(table).current);
   discard_table(write_set_.get_tables().at(table), *uploader_);
   write_set_.set_state(table, std::nullopt);
 }
@@ -164,8 +168,9 @@ void Transaction::add_pending_rows(TableId table, PendingRowList rows, bool chan
 }
 
 Transaction::Savepoint Transaction::create_savepoint() const {
-  return {write_set_, uploader_->get_mark(), deferred_change_, locks_.get_row_lock_count(),
-          recorder_.get_mark()};
+  return {write_set_,           uploader_->get_mark(),
+          deferred_change_,     locks_.get_row_lock_count(),
+          recorder_.get_mark(), references_};
 }
 
 void Transaction::roll_back_to(const Savepoint& savepoint) {
@@ -177,6 +182,7 @@ void Transaction::discard_changes_after(const Savepoint& savepoint) {
   FENCELINE_ASSERT(!is_committing_);
   write_set_ = savepoint.write_set;
   deferred_change_ = savepoint.deferred_change;
+  references_ = savepoint.references;
   uploader_->roll_back(savepoint.mark);
   recorder_.roll_back(savepoint.recorder_mark);
 }

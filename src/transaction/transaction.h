@@ -11,6 +11,7 @@
 #include "transaction/commit_dependencies.h"
 #include "transaction/commit_queue.h"
 #include "transaction/lock_set.h"
+#include "transaction/reference_queue.h"
 #include "transaction/row_locker.h"
 #include "transaction/table_access.h"
 #include "transaction/uploader.h"
@@ -88,6 +89,8 @@ struct CommitOptions {
 class Transaction {
  public:
   using DeferredChange = std::function<Task<Status>(Transaction&)>;
+  /// The former states of tables. Absent for one that did not exist.
+  using ReplacedTables = std::map<TableId, std::optional<TableState>>;
 
   struct Savepoint {
     WriteSet write_set;
@@ -95,6 +98,7 @@ class Transaction {
     DeferredChange deferred_change;
     std::size_t row_lock_count = 0;
     ChangeRecorder::Mark recorder_mark;
+    PendingReferences references;
   };
 
   /// With `pinned_snapshot` (REPEATABLE READ), rows that changed since cannot be written.
@@ -109,6 +113,8 @@ class Transaction {
   RowLocker& get_row_locker() { return row_locker_; }
   TableAccess& get_tables() { return tables_; }
   ChangeRecorder& get_recorder() { return recorder_; }
+  /// They must be empty at `commit`.
+  PendingReferences& get_references() { return references_; }
   WriterServices get_writer_services() {
     return {{manager_.cache_, &limits_.interruption}, *uploader_, manager_.runtime_, throttle_};
   }
@@ -141,6 +147,8 @@ class Transaction {
   /// Replaces an exclusive table. The caller has locked each name that it adds.
   void update_table(TableEntry entry, TableVersion version, ChangeKind kind);
   void drop_table(TableId table);
+  /// Returns the tables that were created, dropped or changed with kStructure since the last call.
+  ReplacedTables take_replaced_tables() { return std::exchange(replaced_tables_, {}); }
   /// Replaces `partitions` of `table`, which the transaction owns, with those of `version`.
   void update_partitions(TableId table, const TableVersion& version,
                          std::span<const std::uint32_t> partitions);
@@ -210,6 +218,8 @@ class Transaction {
   WriteSet write_set_;
   CommitDependencies dependencies_;
   ChangeRecorder recorder_;
+  PendingReferences references_;
+  ReplacedTables replaced_tables_;
   bool keeps_locks_ = false;
   /// Set once `commit` has applied the last change.
   bool is_committing_ = false;

@@ -174,7 +174,7 @@ Task<Result<ProposedCommit>> Transaction::wait_for_proposal(const ClientCheck& c
 }
 
 Task<Result<Lsn>> Transaction::commit(CommitOptions options) {
-  FENCELINE_ASSERT(!is_committing_);
+  FENCELINE_ASSERT(!is_committing_ && references_.is_empty());
   CO_RETURN_IF_ERROR(locks_.check_validity());
   if (const DeferredChange change = std::exchange(deferred_change_, nullptr))
     CO_RETURN_IF_ERROR(co_await change(*this));

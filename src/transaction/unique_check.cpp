@@ -6,6 +6,7 @@
 #include "common/checksum.h"
 #include "common/memory_budget.h"
 #include "transaction/row_buffer.h"
+#include "transaction/row_search.h"
 #include "transaction/row_visitor.h"
 
 namespace fenceline {
@@ -14,15 +15,6 @@ namespace {
 constexpr std::size_t kMaxKeysPerScan = 4096;
 /// The search for one key costs about as much as reading this many rows.
 constexpr std::size_t kRowsPerSearch = 32;
-
-std::vector<Value> decode_unique_key(std::string_view key, const TableDefinition& definition,
-                                     std::span<const ColumnId> columns) {
-  std::vector<Value> values;
-  for (const ColumnId id : columns)
-    values.push_back(
-        consume_key_value(key, definition.get_column(id).type.get_physical_type()).value());
-  return values;
-}
 
 /// Calls `visit` on a compute thread, with the key of each row in the first `column_count` columns.
 Task<Status> visit_keys(WriterServices services, const TableScan& scan, std::size_t column_count,
@@ -83,24 +75,12 @@ std::vector<std::size_t> get_column_indexes(const TableDefinition& definition,
 Task<Status> count_stored_keys(WriterServices services, std::shared_ptr<const TableVersion> table,
                                std::span<const ColumnId> columns, UniqueKeyCounts& counts) {
   for (const auto chunk : counts | std::views::chunk(kMaxKeysPerScan)) {
-    absl::flat_hash_map<std::string_view, std::size_t*> chunk_counts;
-    std::vector<std::vector<Value>> value_lists(columns.size());
-    for (auto& [key, count] : chunk) {
-      chunk_counts[key] = &count;
-      for (auto&& [list, value] :
-           std::views::zip(value_lists, decode_unique_key(key, *table->definition, columns)))
-        list.push_back(std::move(value));
-    }
-    ScanConstraints constraints;
-    for (const auto& [column, list] : std::views::zip(columns, value_lists))
-      constraints.add_value_list(column, list);
-    TableScan scan(services.cache, table, columns, std::move(constraints));
-    if (scan.can_apply_index()) CO_RETURN_IF_ERROR(co_await scan.apply_index());
-    const std::function count_key = [&](const EncodedKey& key) {
-      if (const auto entry = chunk_counts.find(key); entry != chunk_counts.end()) ++*entry->second;
+    const auto values = chunk | std::views::keys | std::ranges::to<std::vector>();
+    const MatchVisitor count_row = [&](const EncodedKey& value, const RowKey&) {
+      ++counts.at(value);
+      return true;
     };
-    for (const std::size_t partition : scan.get_partitions())
-      CO_RETURN_IF_ERROR(co_await visit_keys(services, scan, columns.size(), partition, count_key));
+    CO_RETURN_IF_ERROR(co_await visit_matching_rows(services, table, columns, values, count_row));
   }
   co_return Status();
 }

@@ -21,6 +21,8 @@ std::vector<TableId> list_referenced_tables(const TableDefinition& definition) {
     for (const ViewSource& source : definition.view->sources) tables.insert(source.table);
     tables.insert(definition.view->types.begin(), definition.view->types.end());
   }
+  for (const ForeignKeyDefinition& key : definition.foreign_keys)
+    tables.insert(key.referenced_table);
   return {tables.begin(), tables.end()};
 }
 

@@ -19,11 +19,14 @@ def test_dump_creates_every_table(cluster):
         ).stderr
         assert "STATEMENT:  CREATE TRIGGER" in errors
         supported = r"(CREATE|ALTER) (TYPE|DOMAIN)|CREATE TABLE|ALTER TABLE.*(ATTACH|DEFAULT)"
-        assert not re.search(rf"STATEMENT:  ({supported})|PRIMARY KEY|UNIQUE \(", errors)
+        assert not re.search(rf"STATEMENT:  ({supported})|(PRIMARY|FOREIGN) KEY|UNIQUE \(", errors)
         tables = connection.execute("SELECT count(*) FROM pg_tables WHERE schemaname = 'billing'")
         assert tables.fetchone() == (15,)
         connection.execute(
-            """INSERT INTO billing.invoices
+            """INSERT INTO billing.tenants VALUES (1, 'first');
+            INSERT INTO billing.currencies VALUES ('EUR', 2);
+            INSERT INTO billing.customers (id, tenant_id, name) VALUES (1, 1, 'first');
+            INSERT INTO billing.invoices
             VALUES (DEFAULT, 1, 1, 'A-1', '2030-01-01', DEFAULT, 'EUR', 100, 19.00005)"""
         )
         rows = connection.execute("SELECT status, gross FROM billing.invoices_default")

@@ -104,6 +104,33 @@ def test_next_lock_holder_sees_the_commit_of_the_previous_one(
     assert count.result() == (1,)
 
 
+@pytest.mark.parametrize(
+    "change", ["SELECT 1", "UPDATE parent SET memo = 'changed'", "INSERT INTO parent VALUES (2)"]
+)
+@pytest.mark.parametrize(
+    "removal",
+    ["DELETE FROM parent WHERE id = 1", "ALTER TABLE parent ALTER id TYPE int USING id + 10"],
+)
+def test_removal_of_a_key_sees_an_undecided_reference(cluster, connect, executor, change, removal):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent")
+    first.execute(f"BEGIN; {change}; INSERT INTO child VALUES (1)")
+    with hold_commit(cluster.store, first.execute, "COMMIT"):
+        result = start_until_waiting(cluster, executor, second.execute, removal)
+    with expect_error("23503"):
+        result.result()
+
+
+def test_new_reference_sees_an_undecided_removal(cluster, connect, executor):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent")
+    insertion = "INSERT INTO child VALUES (1)"
+    with hold_commit(cluster.store, first.execute, "DELETE FROM parent"):
+        result = start_until_waiting(cluster, executor, second.execute, insertion)
+    with expect_error("23503"):
+        result.result()
+
+
 def test_lock_that_outlasts_a_rollback_orders_reads_of_other_tables(cluster, connect, executor):
     first, second = connect(), connect()
     second.execute("BEGIN; CREATE TABLE unrelated (id int); SAVEPOINT s")

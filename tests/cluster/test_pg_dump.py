@@ -17,7 +17,8 @@ SCHEMA = r"""
     CREATE TABLE customers (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, dropped int,
         "Name" text NOT NULL UNIQUE, ticket int DEFAULT nextval('tickets'), photo bytea);
     ALTER TABLE customers DROP dropped;
-    CREATE TABLE invoices (day date, id bigserial, customer bigint,
+    CREATE TABLE invoices (day date, id bigserial,
+        customer bigint REFERENCES customers ON DELETE CASCADE,
         total numeric(9,2) CHECK (total >= 0), PRIMARY KEY (day, id), UNIQUE (id, day))
         PARTITION BY RANGE (day);
     CREATE INDEX by_customer ON invoices (customer) INCLUDE (total);
@@ -26,6 +27,10 @@ SCHEMA = r"""
     CREATE TABLE mixed (id int PRIMARY KEY) PARTITION BY LIST (id);
     CREATE TABLE mixed_1 PARTITION OF mixed FOR VALUES IN (1);
     ALTER TABLE mixed ADD PARTITION p2 FOR VALUES IN (2);
+    CREATE TABLE credits (invoice bigint, day date, customer text, mixed int,
+        FOREIGN KEY (invoice, day) REFERENCES invoices (id, day) MATCH FULL INITIALLY DEFERRED,
+        FOREIGN KEY (customer) REFERENCES customers ("Name") NOT ENFORCED);
+    ALTER TABLE credits ADD FOREIGN KEY (mixed) REFERENCES mixed NOT VALID;
     CREATE VIEW totals (key) AS SELECT c.*, sum(total) FROM customers c
         JOIN invoices ON customer = c.id GROUP BY c.id;
     CREATE VIEW debtors WITH (security_invoker) AS SELECT * FROM totals WHERE sum > 0;
@@ -51,7 +56,9 @@ QUERIES = [
     """SELECT pg_get_indexdef(indexrelid), indisvalid FROM pg_index
     WHERE indrelid::regclass::text LIKE 'billing.%' ORDER BY 1""",
     """SELECT conname, contype, convalidated FROM pg_constraint
-    WHERE connamespace = 'billing'::regnamespace ORDER BY 1""",
+    WHERE connamespace = 'billing'::regnamespace AND contype <> 'f' ORDER BY 1""",
+    """SELECT conname, convalidated, pg_get_constraintdef(oid) FROM pg_constraint
+    WHERE contype = 'f' AND conparentid = 0 ORDER BY 1""",
     "SELECT rolinherit, rolconfig, pg_has_role(rolname, 'readers', 'MEMBER'), defaclobjtype"
     " FROM pg_roles r JOIN pg_default_acl ON defaclrole = r.oid",
 ]

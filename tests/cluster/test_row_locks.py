@@ -5,7 +5,7 @@ import random
 
 import pytest
 from support.cluster import Cluster
-from support.interleavings import SESSION_COUNT, record_steps, replay_steps
+from support.interleavings import compare_transactions, parse_steps, replay_steps
 
 SETUP = """DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, v int);
     INSERT INTO t VALUES (1, 10), (2, 20), (3, 30)"""
@@ -60,21 +60,13 @@ def cluster(tmp_path_factory):
 
 
 def compare_steps(cluster, postgres, isolation_level, steps):
-    sessions = range(SESSION_COUNT)
-    begin = f"BEGIN ISOLATION LEVEL {isolation_level}; SELECT 1"
-    # A blocked session skips a COMMIT.
-    commits = [(session, "COMMIT") for session in sessions] * 2
-    steps = [*((session, begin) for session in sessions), *steps, *commits, (0, "TABLE t")]
-    record = record_steps(postgres, SETUP, steps)
-    replay_steps(cluster, SETUP, record)
-    return record
+    return compare_transactions((cluster, postgres), SETUP, isolation_level, steps, "TABLE t")
 
 
 @pytest.mark.parametrize("isolation_level", ISOLATION_LEVELS)
 @pytest.mark.parametrize("name", SCRIPTS)
 def test_interleaving_equals_postgres(cluster, postgres, isolation_level, name):
-    steps = [step.split(maxsplit=1) for step in SCRIPTS[name].split("|")]
-    steps = [(int(session), sql) for session, sql in steps]
+    steps = parse_steps(SCRIPTS[name])
     assert compare_steps(cluster, postgres, isolation_level, steps)[-1][1] == "TABLE t"
 
 

@@ -84,3 +84,22 @@ def replay_steps(cluster, setup, record):
             for other, expected in outcomes.items():
                 assert futures.pop(other).result(30) == expected, history
             assert not any(future.done() for future in futures.values()), history
+
+
+def parse_steps(script):
+    """`|` separates the steps, and each begins with the index of its session."""
+    steps = [step.split(maxsplit=1) for step in script.split("|")]
+    return [(int(session), sql) for session, sql in steps]
+
+
+def compare_transactions(servers, setup, isolation_level, steps, final_query):
+    """Runs `steps` in one transaction for each session, on a cluster and on PostgreSQL."""
+    cluster, postgres = servers
+    sessions = range(SESSION_COUNT)
+    begin = f"BEGIN ISOLATION LEVEL {isolation_level}; SELECT 1"
+    # A blocked session skips a COMMIT.
+    commits = [(session, "COMMIT") for session in sessions] * 2
+    steps = [*((session, begin) for session in sessions), *steps, *commits, (0, final_query)]
+    record = record_steps(postgres, setup, steps)
+    replay_steps(cluster, setup, record)
+    return record

@@ -8,6 +8,7 @@
 
 #include "common/exceptions.h"
 #include "sql/dialect/check_constraints.h"
+#include "sql/dialect/foreign_keys/reference_recorder.h"
 #include "sql/query/lexer.h"
 #include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
@@ -83,6 +84,7 @@ Task<Status> CopyInput::start(const CopyStatement& statement, std::string_view p
   splitter_.emplace(*format_, chunk_size_);
   CO_RETURN_IF_ERROR(co_await check_defaults(table.entry.name));
   CO_RETURN_IF_ERROR(co_await evaluate_defaults());
+  references_ = std::make_unique<ReferenceRecorder>(*context_.transaction, table);
   changes_ = std::make_unique<RowChanges>(*context_.transaction, std::move(table), false);
   co_return Status();
 }
@@ -153,7 +155,8 @@ Task<Status> CopyInput::finish() {
   CO_ASSIGN_OR_RETURN(std::string chunk, splitter_->finish());
   CO_RETURN_IF_ERROR(co_await start_parsing(std::move(chunk)));
   while (!pending_chunks_.empty()) CO_RETURN_IF_ERROR(co_await insert_oldest_chunk());
-  co_return co_await changes_->finish();
+  CO_RETURN_IF_ERROR(co_await changes_->finish());
+  co_return references_->finish();
 }
 
 Task<Status> CopyInput::start_parsing(std::string chunk) {
@@ -199,6 +202,7 @@ Task<Status> CopyInput::insert_oldest_chunk() {
     const std::size_t row_count = std::min(max_row_count, chunk->row_count - offset);
     CO_ASSIGN_OR_RETURN(RowBatch rows, co_await complete_rows(*chunk, offset, row_count));
     CO_RETURN_IF_ERROR(co_await check_new_rows(context_, table_name_, definition_, rows));
+    CO_RETURN_IF_ERROR(co_await references_->record_insertions(rows));
     CO_RETURN_IF_ERROR(co_await changes_->insert_rows(std::move(rows)));
   }
   co_return Status();

@@ -16,6 +16,7 @@
 
 namespace fenceline {
 
+class ReferenceRecorder;
 class RowChanges;
 struct QualifiedName;
 
@@ -73,6 +74,7 @@ class CopyInput {
   std::size_t chunk_size_ = 0;
   std::optional<ChunkSplitter> splitter_;
   std::unique_ptr<RowChanges> changes_;
+  std::unique_ptr<ReferenceRecorder> references_;
   MemoryReservation splitter_memory_{"COPY input"};
   std::deque<PendingChunk> pending_chunks_;
   bool is_first_chunk_ = true;

@@ -169,7 +169,15 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
 
 /// PostgreSQL applies the actions of one statement in these passes. kFixed is for those that it
 /// lacks or cannot combine with others.
-enum class Pass : std::uint8_t { kDrop, kSetType, kAddColumn, kAddConstraint, kSet, kFixed };
+enum class Pass : std::uint8_t {
+  kDrop,
+  kSetType,
+  kAddColumn,
+  kAddConstraint,
+  kAddForeignKey,
+  kSet,
+  kFixed
+};
 
 template <typename... Actions>
 bool holds_any(const AlterAction& action) {
@@ -183,8 +191,11 @@ Pass get_pass(const AlterAction* action) {
     return Pass::kDrop;
   if (holds_any<SetColumnType>(*action)) return Pass::kSetType;
   if (holds_any<AddColumn>(*action)) return Pass::kAddColumn;
-  if (holds_any<Constraint>(*action)) return Pass::kAddConstraint;
-  return holds_any<SetOwner, AddIdentity, AlterIdentity, ValidateConstraint>(*action)
+  if (const auto* constraint = std::get_if<Constraint>(action))
+    return constraint->kind == Constraint::Kind::kForeignKey ? Pass::kAddForeignKey
+                                                             : Pass::kAddConstraint;
+  return holds_any<SetOwner, AddIdentity, AlterIdentity, AlterConstraint, ValidateConstraint>(
+             *action)
              ? Pass::kSet
              : Pass::kFixed;
 }

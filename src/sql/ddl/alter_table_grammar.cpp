@@ -92,6 +92,11 @@ constexpr auto drop_constraint = build<DropConstraint>(
 constexpr auto validate_constraint = build<ValidateConstraint>(
     "validate constraint"_k >> identifier[store(&ValidateConstraint::name)]);
 
+constexpr auto alter_constraint =
+    build<AlterConstraint>("alter constraint"_k >> identifier[store(&AlterConstraint::name)] >>
+                           +(one_of(kConstraintAttributes)[append(&AlterConstraint::attributes)] |
+                             unsupported("inherit|no inherit", "ALTER CONSTRAINT ... {}")));
+
 constexpr auto rename_constraint =
     build<RenameConstraint>("rename constraint"_k >> identifier[store(&RenameConstraint::name)] >>
                             "to"_k >> identifier[store(&RenameConstraint::new_name)]);
@@ -118,12 +123,12 @@ constexpr auto set_owner =
 
 constexpr auto alter_action = choose<AlterAction>(
     add_partition, drop_partition, truncate_partition, exchange_partition, attach_partition,
-    detach_partition, add_constraint, drop_constraint, validate_constraint, rename_constraint,
-    add_column, drop_column, rename_table, rename_column, set_column_default, set_column_type,
-    drop_expression, drop_not_null, add_identity, alter_identity, drop_identity, set_owner);
+    detach_partition, add_constraint, drop_constraint, validate_constraint, alter_constraint,
+    rename_constraint, add_column, drop_column, rename_table, rename_column, set_column_default,
+    set_column_type, drop_expression, drop_not_null, add_identity, alter_identity, drop_identity,
+    set_owner);
 
 constexpr auto unsupported_action = unsupported(
-    "alter constraint|"
     "cluster on|disable|enable|force|inherit|no inherit|replica identity|reset|set schema|set",
     "ALTER TABLE ... {}");
 

@@ -81,9 +81,13 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const C
     if (action.is_not_valid) co_return Status();
     co_return co_await validate_rows(environment, editor, check);
   }
+  if (action.kind == kForeignKey) {
+    CO_RETURN_IF_ERROR(check_name_unused(editor, action.name));
+    co_return co_await add_foreign_key(environment, editor, action);
+  }
   if (action.is_not_valid)
     co_return make_error(ErrorCode::kFeatureNotSupported,
-                         "NOT VALID is supported only for CHECK constraints");
+                         "NOT VALID is supported only for CHECK and FOREIGN KEY");
   if (action.kind == kNotNull) co_return co_await add_not_null(editor, action);
   CO_RETURN_IF_ERROR(check_key_name(editor, action.name));
   if (action.kind == kPrimaryKey)
@@ -117,6 +121,10 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
     case ConstraintType::kCheck:
       table.checks.erase(table.checks.begin() + static_cast<std::ptrdiff_t>(constraint->index));
       co_return Status();
+    case ConstraintType::kForeignKey:
+      table.foreign_keys.erase(table.foreign_keys.begin() +
+                               static_cast<std::ptrdiff_t>(constraint->index));
+      co_return Status();
     case ConstraintType::kPrimaryKey:
       co_return co_await editor.drop_primary_key();
     case ConstraintType::kUnique:
@@ -130,6 +138,15 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const ValidateConstraint& action) {
   CO_ASSIGN_OR_RETURN(const TableConstraint constraint, find_constraint(editor, action.name));
   if (constraint.type == ConstraintType::kNotNull) co_return Status();
+  if (constraint.type == ConstraintType::kForeignKey) {
+    ForeignKeyDefinition& key = editor.edit_definition().foreign_keys[constraint.index];
+    if (!key.is_enforced)
+      co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                           "cannot validate NOT ENFORCED constraint");
+    // `enforce_foreign_key_dependencies` checks the rows.
+    key.is_validated = true;
+    co_return Status();
+  }
   if (constraint.type != ConstraintType::kCheck) {
     co_return make_error(ErrorCode::kWrongObjectType,
                          "cannot validate constraint \"{}\", which is a key", action.name);
@@ -153,6 +170,10 @@ Task<Status> apply_action(Environment&, TableEditor& editor, const RenameConstra
   if (constraint.is_key()) co_return co_await rename_index(editor, action.name, action.new_name);
   CO_RETURN_IF_ERROR(check_name_unused(editor, action.new_name));
   TableDefinition& table = editor.edit_definition();
+  if (constraint.type == ConstraintType::kForeignKey) {
+    table.foreign_keys[constraint.index].name = action.new_name;
+    co_return Status();
+  }
   (constraint.type == ConstraintType::kCheck ? table.checks[constraint.index].name
                                              : table.columns[constraint.index].not_null_name) =
       action.new_name;

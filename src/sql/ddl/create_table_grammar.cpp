@@ -23,23 +23,54 @@ constexpr auto constraint_option =
     unsupported("deferrable|initially deferred|include|with|using|no inherit|not enforced",
                 "a constraint with {}");
 
+constexpr auto make_action(auto field) {
+  using enum ReferentialAction;
+  return "no action"_k | "restrict"_k[store(field, kRestrict)] |
+         "cascade"_k[store(field, kCascade)] |
+         (("set null"_k[store(field, kSetNull)] | "set default"_k[store(field, kSetDefault)]) >>
+          -unsupported("(", "a column list after SET NULL or SET DEFAULT"));
+}
+
+constexpr auto update_action = "on update"_k >> make_action(&ReferenceClause::update_action);
+constexpr auto delete_action = "on delete"_k >> make_action(&ReferenceClause::delete_action);
+
+constexpr auto reference_clause = build<ReferenceClause>(
+    table_name[store(&ReferenceClause::table)] >>
+    -parenthesized(comma_separated(identifier[append(&ReferenceClause::columns)])) >>
+    -("match simple"_k | "match full"_k[store(&ReferenceClause::is_match_full, true)] |
+      unsupported("match partial")) >>
+    -((update_action >> -delete_action) | (delete_action >> -update_action)));
+
+constexpr auto reference = make_constraint("references"_k, Constraint::Kind::kForeignKey) >>
+                           reference_clause[store(&Constraint::reference)];
+constexpr auto reference_attribute = one_of(kConstraintAttributes)[append(&Constraint::attributes)];
+constexpr auto not_valid = "not valid"_k[store(&Constraint::is_not_valid, true)];
+
 constexpr auto column_constraint =
     build<Constraint>(constraint_name[store(&Constraint::name)] >>
-                      ("not null"_k | key_kind | check_clause) >> *constraint_option);
+                      ((reference >> *reference_attribute) |
+                       (("not null"_k | key_kind | check_clause) >> *constraint_option)));
 
 constexpr auto append_column_constraint = [](auto& context) {
   ColumnSpecification& column = x3::_val(context);
   column.constraints.emplace_back(std::move(x3::_attr(context))).columns = {column.name};
 };
 
-constexpr auto table_constraint =
+constexpr auto foreign_key =
+    build<Constraint>(constraint_name[store(&Constraint::name)] >> "foreign key"_k >>
+                      parenthesized(comma_separated(identifier[append(&Constraint::columns)])) >>
+                      reference >> *(reference_attribute | not_valid));
+
+constexpr auto local_constraint =
     build<Constraint>(constraint_name[store(&Constraint::name)] >>
                       ((key_kind >> -unsupported("using index", "a constraint {}") >>
                         parenthesized(comma_separated(identifier[append(&Constraint::columns)]) >>
                                       -unsupported("without overlaps"))) |
                        check_clause | ("not null"_k >> identifier[append(&Constraint::columns)]) |
-                       unsupported("foreign key|exclude using", "a {} constraint")) >>
-                      *(constraint_option | "not valid"_k[store(&Constraint::is_not_valid, true)]));
+                       unsupported("exclude using", "an {} constraint")) >>
+                      *(constraint_option | not_valid));
+
+constexpr auto table_constraint = choose<Constraint>(foreign_key, local_constraint);
 
 constexpr auto make_serial_type(auto names, const char* type) {
   return names[([type](auto& context) {
@@ -64,8 +95,7 @@ constexpr auto column_properties =
       (constraint_name >>
        ("null"_k[store(&ColumnSpecification::is_explicitly_nullable, true)] |
         ("default"_k >> expression[append(&ColumnSpecification::default_expressions)]) |
-
-        unsupported("references", "a FOREIGN KEY constraint") | generation_clause |
+        generation_clause |
         make_terminal(consume_identity)[append(&ColumnSpecification::sequences)] |
         unsupported("collate|compression|storage"))));
 

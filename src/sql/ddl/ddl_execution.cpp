@@ -2,6 +2,7 @@
 
 #include <absl/functional/overload.h>
 
+#include "sql/ddl/foreign_key_dependencies.h"
 #include "sql/ddl/view_dependencies.h"
 #include "sql/dialect/check_constraints.h"
 #include "sql/query/authorization.h"
@@ -59,8 +60,10 @@ Task<Status> execute_statement(Environment& environment, const Statement& statem
   const auto start_execution =
       absl::Overload{[](const CreateTableAs&) -> Task<Status> { std::unreachable(); },
                      [&](const auto& alternative) { return execute(environment, alternative); }};
+  environment.get_transaction().take_replaced_tables();
   CO_RETURN_IF_ERROR(co_await std::visit(start_execution, statement));
   CO_RETURN_IF_ERROR(co_await enforce_view_dependencies(environment, statement));
+  CO_RETURN_IF_ERROR(co_await enforce_foreign_key_dependencies(environment, statement));
   // A statement with several locks has checked some privileges before its last wait.
   CO_RETURN_IF_ERROR(co_await renew_context(context));
   if (was_superuser && !context.authorization->is_superuser) {

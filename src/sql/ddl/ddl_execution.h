@@ -152,6 +152,14 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const D
 /// `name` is that of an index or of the primary key.
 Task<Status> rename_index(TableEditor& editor, std::string name, std::string new_name);
 
+// foreign_key_execution.cpp
+
+/// `editor` is of an existing table. `enforce_foreign_key_dependencies` checks its rows.
+Task<Status> add_foreign_key(Environment& environment, TableEditor& editor,
+                             const Constraint& constraint);
+Task<Status> apply_action(Environment& environment, TableEditor& editor,
+                          const AlterConstraint& action);
+
 // view_execution.cpp
 
 Task<Status> execute(Environment& environment, const CreateView& statement);

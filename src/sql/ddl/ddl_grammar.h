@@ -8,6 +8,10 @@
 /// The nonterminals that are compiled separately.
 namespace fenceline::ddl {
 
+/// The phrases of `Constraint::attributes`.
+inline constexpr std::string_view kConstraintAttributes =
+    "deferrable|not deferrable|initially deferred|initially immediate|enforced|not enforced";
+
 std::optional<ColumnSpecification> consume_column_specification(TokenCursor& cursor);
 /// The same without the column's name.
 std::optional<ColumnSpecification> consume_column_properties(TokenCursor& cursor);

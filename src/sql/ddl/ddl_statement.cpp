@@ -28,7 +28,7 @@ constexpr auto truncate_table =
                          comma_separated(truncate_target[append(&TruncateTable::targets)]) >>
                          -("continue identity"_k |
                            "restart identity"_k[store(&TruncateTable::restarts_identity, true)]) >>
-                         -"cascade|restrict"_k);
+                         -("restrict"_k | "cascade"_k[store(&TruncateTable::is_cascading, true)]));
 
 // The order of an index does not affect any result, and text is always compared bytewise.
 constexpr auto index_column = -unsupported("(", "an index on an expression") >>

@@ -47,8 +47,17 @@ struct IdentitySpecification {
   SequenceOptions options;
 };
 
+struct ReferenceClause {
+  TableName table;
+  /// Empty for the primary key.
+  std::vector<std::string> columns;
+  bool is_match_full = false;
+  ReferentialAction update_action = ReferentialAction::kNoAction;
+  ReferentialAction delete_action = ReferentialAction::kNoAction;
+};
+
 struct Constraint {
-  enum class Kind : std::uint8_t { kNotNull, kCheck, kPrimaryKey, kUnique };
+  enum class Kind : std::uint8_t { kNotNull, kCheck, kPrimaryKey, kUnique, kForeignKey };
 
   Kind kind = Kind::kNotNull;
   /// Empty for a generated name.
@@ -57,6 +66,9 @@ struct Constraint {
   std::vector<std::string> columns;
   std::string expression;
   bool is_not_valid = false;
+  /// These two are for kForeignKey. An attribute is a phrase such as "not deferrable".
+  ReferenceClause reference;
+  std::vector<std::string> attributes;
 };
 
 struct ColumnSpecification {
@@ -127,6 +139,7 @@ struct TruncateTarget {
 struct TruncateTable {
   std::vector<TruncateTarget> targets;
   bool restarts_identity = false;
+  bool is_cascading = false;
 };
 
 struct CreateIndex {
@@ -198,6 +211,12 @@ struct DropConstraint {
 
 struct ValidateConstraint {
   std::string name;
+};
+
+struct AlterConstraint {
+  std::string name;
+  /// As in `Constraint`.
+  std::vector<std::string> attributes;
 };
 
 struct RenameConstraint {
@@ -279,9 +298,9 @@ struct ExchangePartition {
 using AlterAction =
     std::variant<AddColumn, DropColumn, RenameColumn, SetColumnDefault, SetColumnType,
                  DropExpression, DropNotNull, Constraint, DropConstraint, ValidateConstraint,
-                 RenameConstraint, AddIdentity, AlterIdentity, DropIdentity, RenameTable, SetOwner,
-                 AddPartition, AttachPartition, DetachPartition, DropPartition, TruncatePartition,
-                 ExchangePartition>;
+                 AlterConstraint, RenameConstraint, AddIdentity, AlterIdentity, DropIdentity,
+                 RenameTable, SetOwner, AddPartition, AttachPartition, DetachPartition,
+                 DropPartition, TruncatePartition, ExchangePartition>;
 
 struct AlterTable {
   TableName name;

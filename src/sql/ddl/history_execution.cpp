@@ -63,6 +63,10 @@ Task<Status> restore_as_new_table(Environment& environment, const RestoreTable& 
   CO_RETURN_IF_ERROR(co_await editor->restore_table(restored, lsn));
   if (statement.partition_name)
     CO_RETURN_IF_ERROR(co_await editor->restore_partition(past, lsn, *statement.partition_name));
+  for (const ForeignKeyDefinition& key : past.version->definition->foreign_keys) {
+    environment.notices.push_back(
+        {.message = fmt::format("foreign key \"{}\" is not restored", key.name)});
+  }
   // The names stay with the source of a clone.
   if (editor->get_name() == past.entry.name || editor->get_name().schema != past.entry.name.schema)
     CO_RETURN_IF_ERROR(co_await restore_partition_tables(environment, statement, *editor, past));

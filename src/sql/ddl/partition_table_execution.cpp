@@ -1,3 +1,4 @@
+#include "sql/ddl/foreign_key_dependencies.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/dialect/check_constraints.h"
 #include "sql/query/name_resolution.h"
@@ -48,6 +49,9 @@ Status check_lost_constraints(Environment& environment, const TableDefinition& p
     if (index.is_unique() && !has_index(parent, table.get_column_names(index.columns), true))
       return refuse(index.name);
   }
+  for (const ForeignKeyDefinition& key : table.foreign_keys) {
+    if (!proves_foreign_key(parent, table, key)) return refuse(key.name);
+  }
   return {};
 }
 
@@ -60,6 +64,7 @@ Task<Result<TableState>> create_detached_table(Environment& environment,
   table.columns = parent.columns;
   table.next_column_id = parent.next_column_id;
   table.checks = parent.checks;
+  table.foreign_keys = parent.foreign_keys;
   for (ColumnDefinition& column : table.columns) {
     if (std::exchange(column.identity, IdentityKind::kNone) != IdentityKind::kNone)
       column.default_expression.clear();

@@ -52,7 +52,7 @@ Task<Status> change_defaults(Environment& environment, const SequenceNames& name
     CO_RETURN_IF_ERROR(change_table_defaults(*edited, names, change));
   }
   for (const TableId id : dependents) {
-    CO_ASSIGN_OR_RETURN(const auto table, co_await lock_relation_by_id(environment, id));
+    CO_ASSIGN_OR_RETURN(const auto table, co_await lock_relation_by_id(environment.context, id));
     if (!table) continue;
     TableEditor editor(environment.get_transaction(), *table);
     CO_RETURN_IF_ERROR(change_table_defaults(editor, names, change));
@@ -86,17 +86,6 @@ Task<Status> drop_sequences(Environment& environment,
 
 }  // namespace
 
-Task<Result<std::optional<TableState>>> lock_relation_by_id(Environment& environment, TableId id) {
-  // The relation can be renamed during the wait.
-  while (true) {
-    const TableEntry* entry = find_table_by_id(environment.context, id);
-    if (entry == nullptr) co_return std::nullopt;
-    const TableName name{entry->name.schema, entry->name.name};
-    CO_ASSIGN_OR_RETURN(auto relation, co_await lock_relation(environment.context, name, 0));
-    if (relation && relation->entry.id == id) co_return relation;
-  }
-}
-
 Task<Result<std::set<TableId>>> find_relations(const StatementContext& context,
                                                const RelationFilter& matches) {
   const std::vector<const TableEntry*> tables = list_tables(context);
@@ -112,7 +101,7 @@ Task<Result<std::vector<TableState>>> lock_owned_sequences(Environment& environm
                                                            const TableEditor& table) {
   std::vector<TableState> sequences;
   for (const TableId id : table.get_definition().owned_sequences) {
-    CO_ASSIGN_OR_RETURN(auto relation, co_await lock_relation_by_id(environment, id));
+    CO_ASSIGN_OR_RETURN(auto relation, co_await lock_relation_by_id(environment.context, id));
     if (relation && relation->version->definition->sequence.value().owning_table == table.get_id())
       sequences.push_back(*std::move(relation));
   }
@@ -133,7 +122,7 @@ Task<Status> drop_relations(Environment& environment, std::set<TableId> relation
   std::map<TableId, TableState> sequences;
   std::vector<const UserType*> types;
   for (const TableId id : relations) {
-    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment, id));
+    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment.context, id));
     if (const auto& sequence = relation.value().version->definition->sequence) {
       if (sequence->is_identity && !relations.contains(sequence->owning_table)) {
         co_return make_error(ErrorCode::kDependentObjectsStillExist,

@@ -7,10 +7,6 @@
 /// The two links between tables and sequences: a column owns a sequence, and a default names one.
 namespace fenceline::ddl {
 
-/// Locks a relation that a statement changes implicitly, without a check of privileges. Returns
-/// nothing if it has been dropped.
-Task<Result<std::optional<TableState>>> lock_relation_by_id(Environment& environment, TableId id);
-
 using RelationFilter = std::function<bool(const TableDefinition&)>;
 /// Loads the definition of every relation.
 Task<Result<std::set<TableId>>> find_relations(const StatementContext& context,

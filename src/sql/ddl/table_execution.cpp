@@ -1,4 +1,5 @@
 #include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/foreign_key_dependencies.h"
 #include "sql/ddl/role_execution.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/ddl/type_uses.h"
@@ -117,6 +118,10 @@ Task<Result<bool>> change_partition_table(Environment& environment, const TableN
   co_return true;
 }
 
+bool is_foreign_key(const Constraint& constraint) {
+  return constraint.kind == Constraint::Kind::kForeignKey;
+}
+
 Task<Status> add_constraints(Environment& environment, TableEditor& editor,
                              std::vector<Constraint> constraints) {
   std::ranges::stable_sort(constraints, {}, &Constraint::kind);
@@ -126,7 +131,8 @@ Task<Status> add_constraints(Environment& environment, TableEditor& editor,
     const bool is_repeated = (is_unique || constraint.kind == Constraint::Kind::kPrimaryKey) &&
                              !keys.insert(constraint.columns).second;
     if (is_repeated && is_unique && constraint.name.empty()) continue;
-    if (constraint.kind == Constraint::Kind::kCheck) constraint.is_not_valid = false;
+    if (constraint.kind == Constraint::Kind::kCheck || is_foreign_key(constraint))
+      constraint.is_not_valid = false;
     CO_RETURN_IF_ERROR(co_await apply_action(environment, editor, constraint));
   }
   co_return Status();
@@ -213,14 +219,19 @@ Task<Status> execute(Environment& environment, const CreateTable& statement) {
     CO_RETURN_IF_ERROR(
         editor.set_partitioning(statement.partition_method, statement.partition_column));
   }
+  // These can refer to the table itself.
+  const auto foreign_keys =
+      additions.constraints | std::views::filter(is_foreign_key) | std::ranges::to<std::vector>();
+  std::erase_if(additions.constraints, is_foreign_key);
   CO_RETURN_IF_ERROR(co_await add_constraints(environment, editor, additions.constraints));
   for (const auto& [like, source] : additions.sources)
     CO_RETURN_IF_ERROR(co_await copy_constraints(editor, like, *source));
   CO_ASSIGN_OR_RETURN(const TableState table, co_await finish_relation(environment, editor));
-  if (additions.sequences.empty()) co_return Status();
+  if (additions.sequences.empty() && foreign_keys.empty()) co_return Status();
   TableEditor owner(environment.get_transaction(), table);
   for (const AddIdentity& sequence : additions.sequences)
     CO_RETURN_IF_ERROR(co_await apply_action(environment, owner, sequence));
+  CO_RETURN_IF_ERROR(co_await add_constraints(environment, owner, foreign_keys));
   owner.finish();
   co_return Status();
 }
@@ -244,7 +255,8 @@ Task<Status> execute(Environment& environment, const DropTable& statement) {
 }
 
 Task<Status> execute(Environment& environment, const TruncateTable& statement) {
-  for (const TruncateTarget& target : statement.targets) {
+  CO_ASSIGN_OR_RETURN(const auto targets, co_await lock_truncate_targets(environment, statement));
+  for (const TruncateTarget& target : targets) {
     CO_ASSIGN_OR_RETURN(const bool is_partition, co_await change_partition_table(
                                                      environment, target.name, kTruncatePrivilege,
                                                      &TableEditor::truncate_partition));

@@ -39,7 +39,7 @@ Task<Result<const UserType*>> lock_current_version(Environment& environment,
   };
   CO_ASSIGN_OR_RETURN(const auto renamed, co_await find_relations(environment.context, is_renamed));
   for (const TableId id : renamed) {
-    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment, id));
+    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment.context, id));
     if (relation) co_return relation->version->definition->user_type;
   }
   if (named != nullptr && has_all_values(*named, former)) co_return named;
@@ -115,7 +115,7 @@ Task<Status> replace_type_uses(Environment& environment, const UserType& old_typ
                                const UserType& new_type) {
   CO_ASSIGN_OR_RETURN(const auto relations, co_await find_type_uses(environment.context, old_type));
   for (const TableId id : relations) {
-    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment, id));
+    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment.context, id));
     if (!relation) continue;
     TableEditor editor = environment.make_editor(*relation);
     replace_user_type(editor.edit_definition(), old_type, new_type);
@@ -127,7 +127,7 @@ Task<Status> replace_type_uses(Environment& environment, const UserType& old_typ
 Task<Status> drop_type_uses(Environment& environment, const UserType& type, bool is_cascading) {
   CO_ASSIGN_OR_RETURN(const auto relations, co_await find_type_uses(environment.context, type));
   for (const TableId id : relations) {
-    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment, id));
+    CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment.context, id));
     if (!relation) continue;
     if (!is_cascading) {
       co_return make_error(ErrorCode::kDependentObjectsStillExist,

@@ -2,6 +2,7 @@
 
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/table_locking.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -81,7 +82,7 @@ Task<Result<bool>> drop_if_invalid(Environment& environment, TableId id, bool is
   if (status) co_return false;
   if (!is_cascading || status.error().code != ErrorCode::kDependentObjectsStillExist)
     co_return std::unexpected(status.error());
-  CO_ASSIGN_OR_RETURN(const auto view, co_await lock_relation_by_id(environment, id));
+  CO_ASSIGN_OR_RETURN(const auto view, co_await lock_relation_by_id(environment.context, id));
   // It may have been dropped or replaced during the wait.
   if (!view || check_view(transaction.get_write_set(), view->entry, *view->version->definition))
     co_return false;
@@ -92,15 +93,18 @@ Task<Result<bool>> drop_if_invalid(Environment& environment, TableId id, bool is
 
 }  // namespace
 
+bool has_cascade_option(const Statement& statement) {
+  return std::visit([](const auto& node) { return find_cascade_option(node); }, statement)
+      .value_or(false);
+}
+
 Task<Status> enforce_view_dependencies(Environment& environment, const Statement& statement) {
   if (std::holds_alternative<CreateView>(statement) ||
       std::holds_alternative<CreateTable>(statement) ||
       std::holds_alternative<ChangePrivileges>(statement)) {
     co_return Status();
   }
-  const bool is_cascading =
-      std::visit([](const auto& node) { return find_cascade_option(node); }, statement)
-          .value_or(false);
+  const bool is_cascading = has_cascade_option(statement);
   const WriteSet& write_set = environment.get_transaction().get_write_set();
   const auto is_changed = [&](TableId id) { return write_set.has_changed_definition(id); };
   for (bool has_dropped_view = true; std::exchange(has_dropped_view, false);) {

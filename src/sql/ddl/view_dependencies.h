@@ -9,6 +9,8 @@
 /// each until its commit is decided, so a statement that has locked a table sees all its views.
 namespace fenceline::ddl {
 
+bool has_cascade_option(const Statement& statement);
+
 /// Follows the execution of `statement`. With CASCADE, drops each view that has lost a dependency.
 /// Errors: kDependentObjectsStillExist; kFeatureNotSupported for a changed type.
 Task<Status> enforce_view_dependencies(Environment& environment, const Statement& statement);

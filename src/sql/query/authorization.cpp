@@ -75,6 +75,8 @@ Status redact_column_values(const StatementContext& context, const TableName& na
                  status.error().code != ErrorCode::kCheckViolation)) {
     return status;
   }
+  // A referential action has already named the table that it changed.
+  if (status.error().subject && !status.error().subject->table.empty()) return status;
   const TableEntry* entry = find_table(context, name);
   if (entry != nullptr) {
     ErrorSubject subject = status.error().subject ? *status.error().subject : ErrorSubject();

@@ -20,6 +20,8 @@ std::vector<TableConstraint> list_constraints(std::string_view table_name,
   }
   for (const auto& [index, check] : std::views::enumerate(table.checks))
     add(kCheck, check.name, check.columns, index);
+  for (const auto& [index, key] : std::views::enumerate(table.foreign_keys))
+    add(kForeignKey, key.name, key.columns, index);
   for (const auto& [index, column] : std::views::enumerate(table.columns)) {
     if (!column.is_nullable) add(kNotNull, column.not_null_name, {column.id}, index);
   }
@@ -31,6 +33,16 @@ std::vector<TableConstraint> list_constraints(std::string_view table_name,
     }
   }
   return constraints;
+}
+
+const std::string* find_unique_key(const TableDefinition& table,
+                                   const std::vector<ColumnId>& columns) {
+  if (std::ranges::is_permutation(table.primary_key, columns)) return &table.primary_key_name;
+  for (const IndexDefinition& index : table.indexes) {
+    if (index.is_unique() && std::ranges::is_permutation(index.columns, columns))
+      return &index.name;
+  }
+  return nullptr;
 }
 
 Result<TableConstraint> find_constraint(std::string_view table_name, const TableDefinition& table,

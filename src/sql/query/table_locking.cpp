@@ -77,6 +77,18 @@ Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
   co_return *std::move(table);
 }
 
+Task<Result<std::optional<TableState>>> lock_relation_by_id(StatementContext& context, TableId id,
+                                                            RelationLock lock) {
+  // The relation can be renamed during the wait.
+  while (true) {
+    const TableEntry* entry = find_table_by_id(context, id);
+    if (entry == nullptr) co_return std::nullopt;
+    const TableName name{entry->name.schema, entry->name.name};
+    CO_ASSIGN_OR_RETURN(auto relation, co_await lock_relation(context, name, 0, lock));
+    if (relation && relation->entry.id == id) co_return relation;
+  }
+}
+
 Task<Status> update_table_views(const StatementContext& context, const reply::Rows& rows) {
   Transaction& transaction = *context.transaction;
   const std::vector<TableId> tables = rows.tables ? *rows.tables

@@ -29,6 +29,11 @@ Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context,
 Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
                                     std::uint8_t privileges, RelationLock lock = {});
 
+/// Locks a relation that a statement uses implicitly, without a check of privileges. Returns
+/// nothing if it has been dropped.
+Task<Result<std::optional<TableState>>> lock_relation_by_id(StatementContext& context, TableId id,
+                                                            RelationLock lock = {});
+
 /// Makes `rows` readable at the snapshot of `context`. See `TableAccess::update_view`.
 Task<Status> update_table_views(const StatementContext& context, const reply::Rows& rows);
 

@@ -61,7 +61,7 @@ constexpr auto assignment = build<Assignment>(
     ("names"_k[store(&Assignment::name, "client_encoding")] >> setting_value) |
     ("role"_k[store(&Assignment::name, "role")] >>
      choose<std::string>(string_literal, label)[append(&Assignment::values)]) |
-    unsupported("authorization|constraints|transaction snapshot", "SET {}"));
+    unsupported("authorization|transaction snapshot", "SET {}"));
 
 constexpr auto make_mode(const char* name, auto on_phrase, auto off_phrase) {
   return (on_phrase[append_value("on")] |
@@ -83,6 +83,11 @@ constexpr auto set = build<Set>(
      (-("session"_k | "local"_k[store(&Set::is_local, true)]) >>
       (assignment[append(&Set::assignments)] | ("transaction"_k[store(&Set::is_local, true)] >>
                                                 make_mode_list(append(&Set::assignments)))))));
+
+constexpr auto set_constraints = build<SetConstraints>(
+    "set constraints"_k >>
+    ("all"_k | comma_separated(table_name[append(&SetConstraints::names)])) >>
+    ("immediate"_k | "deferred"_k[store(&SetConstraints::is_deferred, true)]));
 
 constexpr auto reset = build<Set>(
     "reset"_k[store(&Set::command_tag, "RESET")] >>
@@ -114,7 +119,7 @@ constexpr auto roll_back_to_savepoint =
                                identifier[store(&RollBackToSavepoint::name)]);
 
 constexpr auto control_statement =
-    choose<Statement>(set, begin, roll_back_to_savepoint, end_transaction, show,
+    choose<Statement>(set_constraints, set, begin, roll_back_to_savepoint, end_transaction, show,
                       build<ResetAll>("reset all"_k), reset, define_savepoint, release_savepoint);
 
 }  // namespace

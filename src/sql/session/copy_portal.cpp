@@ -3,6 +3,7 @@
 #include "common/statement_memory.h"
 #include "sql/copy/copy_input.h"
 #include "sql/copy/copy_output.h"
+#include "sql/dialect/foreign_keys/reference_enforcement.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
@@ -76,6 +77,11 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   Task<Status> finish_input() override {
     const StatementMemory::ActiveScope activity(memory_);
     Status status = co_await run_with_account(memory_.get_account(), input_->finish());
+    if (status) {
+      status = co_await run_with_account(
+          memory_.get_account(),
+          enforce_statement_references(context_, session_.transaction.get_constraint_modes()));
+    }
     memory_.release_grant();
     CO_RETURN_IF_ERROR(co_await finish_write(std::move(status)));
     input_row_count_ = input_->get_row_count();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/dialect/foreign_keys/reference_enforcement.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
@@ -247,6 +248,9 @@ Task<Status> QueryPortal::run_write_attempt() {
     if (!plan_->is_blind_insert())
       CO_RETURN_IF_ERROR(co_await update_table_views(context_, get_read_rows()));
     Status status = co_await run_attempt();
+    if (status && !writer_->get_references().statement.is_empty())
+      co_return co_await enforce_statement_references(context_,
+                                                      session_.transaction.get_constraint_modes());
     if (!writer_->get_row_locker().take_restart()) co_return status;
     FENCELINE_ASSERT(!status && !stream_ && restart_point_ != nullptr);
     writer_->discard_changes_after(*restart_point_);

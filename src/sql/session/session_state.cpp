@@ -10,6 +10,7 @@
 #include "sql/query/authorization.h"
 #include "sql/query/past_tables.h"
 #include "sql/query/sequence_access.h"
+#include "sql/session/set_constraints.h"
 
 namespace fenceline {
 namespace {
@@ -81,6 +82,12 @@ Task<Status> SessionState::update_role() {
 Task<Status> SessionState::commit_transaction() {
   const bool has_writer = transaction.find_writer() != nullptr;
   try {
+    const ConstraintModes all_immediate{.default_mode = false};
+    if (Status status = co_await run_deferred_checks(*this, all_immediate); !status) {
+      status = co_await transaction.finish_write(std::move(status));
+      transaction.roll_back();
+      co_return status;
+    }
     co_return co_await transaction.commit();
   } catch (...) {
     const std::unexpected<Error> failure = translate_current_exception();

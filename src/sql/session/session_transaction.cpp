@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kMaxSavepointCount = 10'000;
 /// An estimate of what a savepoint keeps of each changed table.
 constexpr std::size_t kSavedTableSize = 1024;
+/// The same for each constraint that SET CONSTRAINTS has named.
+constexpr std::size_t kSavedModeSize = 128;
 constexpr NamedObjectKind kPortalKind{
     "cursor", "cursors and portals", ErrorCode::kDuplicateCursor, ErrorCode::kInvalidCursorName,
     1000,     std::size_t{256} << 20};
@@ -226,6 +228,8 @@ Status SessionTransaction::define_savepoint(std::string name) {
   release_replaced_objects();
   NamedSavepoint savepoint{std::move(name), settings_.get_version(), next_portal_sequence_};
   savepoint.total_size = sizeof(savepoint);
+  savepoint.constraint_modes = constraint_modes_;
+  savepoint.total_size += constraint_modes_.named_modes.size() * kSavedModeSize;
   if (writer_) {
     savepoint.changes = writer_->create_savepoint();
     savepoint.total_size += savepoint.changes->write_set.get_tables().size() * kSavedTableSize;
@@ -261,6 +265,7 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
     discard_writer();
   }
   settings_.restore(savepoint->settings);
+  constraint_modes_ = savepoint->constraint_modes;
   release_advisory_locks_after(*savepoint);
   savepoints_.erase(savepoint + 1, savepoints_.end());
   status_ = TransactionStatus::kInBlock;
@@ -293,6 +298,7 @@ void SessionTransaction::end(bool is_commit) {
   portals_.remove_named_if([](const SessionPortal& portal) { return !portal.is_holdable; });
   first_portal_sequence_ = next_portal_sequence_;
   settings_.end_transaction(is_commit);
+  constraint_modes_ = {};
   savepoints_ = std::vector<NamedSavepoint>();
   savepoint_memory_.shrink(0);
   discard_writer();

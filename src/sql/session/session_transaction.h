@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
+#include "sql/query/constraint_modes.h"
 #include "sql/session/described_tables.h"
 #include "sql/session/session.h"
 #include "sql/session/session_portal.h"
@@ -75,6 +76,7 @@ class SessionTransaction {
   /// Increases with each write, each rollback to a savepoint and each end of a transaction.
   std::uint64_t get_change_sequence() const { return change_sequence_; }
   DescribedTables& get_described_tables() { return described_tables_; }
+  ConstraintModes& get_constraint_modes() { return constraint_modes_; }
   void record_ddl() { has_executed_ddl_ = true; }
   /// Errors: kReadOnlyTransaction, naming `command`.
   [[nodiscard]] Status check_writable(std::string_view command) const;
@@ -126,6 +128,7 @@ class SessionTransaction {
     /// The estimated memory of this savepoint and the earlier ones.
     std::size_t total_size = 0;
     std::size_t advisory_lock_count = 0;
+    ConstraintModes constraint_modes;
   };
 
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
@@ -157,6 +160,7 @@ class SessionTransaction {
   std::shared_ptr<Transaction> writer_;
   std::uint64_t change_sequence_ = 0;
   DescribedTables described_tables_;
+  ConstraintModes constraint_modes_;
   bool has_executed_ddl_ = false;
   /// The number of tables in the last restart point of `writer_`.
   std::size_t saved_table_count_ = 0;

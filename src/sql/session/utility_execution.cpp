@@ -12,6 +12,7 @@
 #include "sql/session/held_cursor.h"
 #include "sql/session/lock_execution.h"
 #include "sql/session/session_state.h"
+#include "sql/session/set_constraints.h"
 #include "sql/session/statement_binding.h"
 #include "sql/session/vacuum_execution.h"
 
@@ -126,6 +127,11 @@ Execution execute(SessionState& session, const utility::EndTransaction& end) {
 Execution execute(SessionState& session, const utility::LockTables& lock) {
   CO_RETURN_IF_ERROR(co_await execute_lock(session, lock));
   co_return CommandResult{"LOCK TABLE"};
+}
+
+Execution execute(SessionState& session, const utility::SetConstraints& statement) {
+  CO_RETURN_IF_ERROR(co_await execute_set_constraints(session, statement));
+  co_return CommandResult{"SET CONSTRAINTS"};
 }
 
 Execution execute(SessionState& session, const utility::DefineSavepoint& savepoint) {

@@ -104,6 +104,12 @@ struct LockTables {
   LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
 };
 
+struct SetConstraints {
+  /// Empty for ALL.
+  std::vector<TableName> names;
+  bool is_deferred = false;
+};
+
 struct Vacuum {
   /// Without FULL, the statement does nothing.
   bool is_full = false;
@@ -116,10 +122,10 @@ struct NoOperation {
   std::string_view command;
 };
 
-using Statement =
-    std::variant<Set, ResetAll, Show, Begin, EndTransaction, DefineSavepoint, ReleaseSavepoint,
-                 RollBackToSavepoint, DeclareCursor, Fetch, CloseCursor, Prepare, Execute,
-                 Deallocate, DiscardAll, DiscardSequences, LockTables, Vacuum, NoOperation>;
+using Statement = std::variant<Set, ResetAll, Show, Begin, EndTransaction, DefineSavepoint,
+                               ReleaseSavepoint, RollBackToSavepoint, DeclareCursor, Fetch,
+                               CloseCursor, Prepare, Execute, Deallocate, DiscardAll,
+                               DiscardSequences, LockTables, SetConstraints, Vacuum, NoOperation>;
 
 /// `tokens` are those of `sql`. Errors: kSyntaxError; kFeatureNotSupported.
 [[nodiscard]] Result<Statement> parse_statement(std::string_view sql,

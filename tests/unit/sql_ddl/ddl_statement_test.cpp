@@ -82,7 +82,7 @@ TEST(DdlStatement, parses_column_clauses_in_any_order) {
 
 TEST(DdlStatement, names_each_unsupported_feature) {
   const std::pair<std::string_view, const char*> cases[] = {
-      {"CREATE TABLE t (a int REFERENCES u)", "FOREIGN KEY"},
+      {"CREATE TABLE t (a int REFERENCES u MATCH PARTIAL)", "MATCH PARTIAL"},
       {"CREATE TABLE t (a int, CONSTRAINT c CHECK (a > 0) NOT ENFORCED)", "NOT ENFORCED"},
       {"CREATE TABLE t (a int UNIQUE DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a serial[])", "serial"},

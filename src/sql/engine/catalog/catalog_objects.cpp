@@ -268,6 +268,14 @@ const std::map<Oid, CatalogConstraint>& CatalogObjects::get_constraints() const 
         if (table.parent != 0 && constraint.type != ConstraintType::kCheck &&
             constraint.type != ConstraintType::kNotNull)
           continue;
+        // Under REPEATABLE READ, an own foreign key can depend on a key after the snapshot.
+        if (constraint.type == ConstraintType::kForeignKey) {
+          const ForeignKeyDefinition& key = stored.definition->foreign_keys[constraint.index];
+          const CatalogRelation* referenced = find_relation(key.referenced_table);
+          if (referenced == nullptr ||
+              find_unique_key(*referenced->definition, key.referenced_columns) == nullptr)
+            continue;
+        }
         const Oid oid =
             constraint.is_key()
                 ? relations.at({name.schema, constraint.name}).oid

@@ -5,6 +5,7 @@
 #include "sql/dialect/check_constraints.h"
 #include "sql/engine/catalog/catalog_objects.h"
 #include "sql/engine/catalog/catalog_types.h"
+#include "sql/engine/catalog/foreign_key_text.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/session_functions.h"
 #include "sql/engine/system_views.h"
@@ -30,6 +31,35 @@ std::string format_domain_check(const DomainCheck& constraint) {
                       {"", constraint.check->expression, {ColumnId{1}}});
 }
 
+Value format_column_numbers(const TableDefinition& table, const std::vector<ColumnId>& columns) {
+  if (columns.empty()) return Null();
+  const auto get_number = [&](ColumnId id) { return table.get_column_index(id) + 1; };
+  return fmt::format("{{{}}}", fmt::join(columns | std::views::transform(get_number), ","));
+}
+
+void add_foreign_key_row(const CatalogObjects& objects, Oid oid,
+                         const CatalogConstraint& constraint, ViewRows& rows) {
+  const ForeignKeyDefinition& key = *find_foreign_key(constraint);
+  const CatalogRelation& referenced = *objects.relations_by_id.at(key.referenced_table);
+  rows.add_row(
+      {{"oid", oid},
+       {"conname", key.name},
+       {"connamespace", objects.schemas.at(constraint.table->name.schema)},
+       {"contype", "f"},
+       {"condeferrable", key.is_deferrable},
+       {"condeferred", key.is_initially_deferred},
+       {"conenforced", key.is_enforced},
+       {"convalidated", key.is_validated},
+       {"conrelid", constraint.table->oid},
+       {"conindid", get_referenced_index(objects, key)},
+       {"confrelid", referenced.oid},
+       {"confupdtype", std::string(1, std::to_underlying(key.update_action))},
+       {"confdeltype", std::string(1, std::to_underlying(key.delete_action))},
+       {"confmatchtype", key.is_match_full ? "f" : "s"},
+       {"conkey", format_column_numbers(*constraint.definition, key.columns)},
+       {"confkey", format_column_numbers(*referenced.definition, key.referenced_columns)}});
+}
+
 void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
   for (const auto& [oid, constraint] : state.objects->domain_checks) {
     rows.add_row({{"oid", oid},
@@ -41,9 +71,12 @@ void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
                   {"conbin", fmt::format("({})", format_domain_check(constraint))}});
   }
   for (const auto& [oid, constraint] : state.objects->get_constraints()) {
+    if (constraint.type == kForeignKey) {
+      add_foreign_key_row(*state.objects, oid, constraint, rows);
+      continue;
+    }
     const TableDefinition& table = *constraint.definition;
     const CheckDefinition* check = find_check(constraint);
-    const auto get_number = [&](ColumnId id) { return table.get_column_index(id) + 1; };
     rows.add_row(
         {{"oid", oid},
          {"conname", constraint.name},
@@ -56,11 +89,7 @@ void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
          {"conislocal", constraint.table->parent == 0},
          {"coninhcount", constraint.table->parent != 0},
          {"connoinherit", constraint.is_key()},
-         {"conkey", constraint.columns.empty()
-                        ? Value()
-                        : fmt::format("{{{}}}", fmt::join(constraint.columns |
-                                                              std::views::transform(get_number),
-                                                          ","))},
+         {"conkey", format_column_numbers(table, constraint.columns)},
          {"conbin",
           check == nullptr ? Value() : fmt::format("({})", format_check(table, *check))}});
   }
@@ -100,6 +129,8 @@ Value get_constraint_definition(Call call) {
   const CatalogConstraint* constraint = find_constraint(call);
   if (constraint == nullptr) return Null();
   const TableDefinition& table = *constraint->definition;
+  if (const ForeignKeyDefinition* key = find_foreign_key(*constraint))
+    return format_foreign_key(*call.objects, table, *key);
   if (const CheckDefinition* check = find_check(*constraint)) {
     const bool is_pretty = call.arguments.size() > 1 && call.get_integer(1) != 0;
     return fmt::format(fmt::runtime(is_pretty ? "CHECK ({}){}" : "CHECK (({})){}"),
@@ -150,7 +181,7 @@ std::vector<SystemView> declare_constraint_catalogs() {
           "condeferred bool, conenforced bool=t, convalidated bool=t, conrelid oid, contypid oid, "
           "conindid oid, conparentid oid, confrelid oid, confupdtype char=, confdeltype char=, "
           "confmatchtype char=, conislocal bool=t, coninhcount int2, connoinherit bool=t, "
-          "conperiod bool, conkey int2[], confkey int2[], conbin text",
+          "conperiod bool, conkey int2[], confkey int2[], confdelsetcols int2[], conbin text",
           add_constraint_rows),
       declare_view({"pg_catalog", "pg_description"}, 2609,
                    "objoid oid, classoid oid, objsubid int4, description text",

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "sql/engine/catalog/catalog_types.h"
+#include "sql/engine/catalog/foreign_key_text.h"
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
 #include "sql/query/sequence_access.h"
@@ -79,6 +80,19 @@ void add_dependency_rows(const ExecutionState& state, ViewRows& rows) {
     if (const UserType* base =
             type->base ? objects.find_user_type(get_declared_type_oid(*type->base)) : nullptr)
       add_dependency(rows, {kTypeCatalogOid, oid}, {kTypeCatalogOid, base->oid});
+  }
+  for (const auto& [oid, constraint] : objects.get_constraints()) {
+    const ForeignKeyDefinition* key = find_foreign_key(constraint);
+    if (key == nullptr) continue;
+    const ObjectAddress address{kConstraintCatalogOid, oid};
+    add_dependency(rows, address, {kClassCatalogOid, constraint.table->oid}, "a");
+    add_dependency(rows, address,
+                   {kClassCatalogOid, objects.find_relation(key->referenced_table)->oid});
+    const Oid index = get_referenced_index(objects, *key);
+    add_dependency(
+        rows, address,
+        {objects.get_constraints().contains(index) ? kConstraintCatalogOid : kClassCatalogOid,
+         index});
   }
   for (const auto& [name, relation] : objects.relations) {
     const ObjectAddress address{kClassCatalogOid, relation.oid};

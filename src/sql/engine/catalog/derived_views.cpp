@@ -22,6 +22,9 @@ constexpr std::string_view kTableName =
 constexpr std::string_view kConstraintName =
     "current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS "
     "constraint_name";
+constexpr std::string_view kActionNames = R"(
+    WHEN 'a' THEN 'NO ACTION' WHEN 'r' THEN 'RESTRICT' WHEN 'c' THEN 'CASCADE'
+    WHEN 'n' THEN 'SET NULL' ELSE 'SET DEFAULT' END::varchar)";
 
 // A type modifier is the length, or the precision times 65536 plus the scale, plus 4.
 constexpr std::string_view kModifierFields =
@@ -109,25 +112,49 @@ std::vector<SystemView> declare_derived_views() {
               LEFT JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum)")),
       declare_query({"information_schema", "table_constraints"},
                     select_from_accessible(fmt::format(R"(
-              {}, {}, CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'CHECK'
-              END::varchar AS constraint_type, 'NO'::varchar AS is_deferrable,
-              'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced)",
+              {}, {}, CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE'
+                WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar AS constraint_type,
+              CASE WHEN condeferrable THEN 'YES' ELSE 'NO' END::varchar AS is_deferrable,
+              CASE WHEN condeferred THEN 'YES' ELSE 'NO' END::varchar AS initially_deferred,
+              CASE WHEN conenforced THEN 'YES' ELSE 'NO' END::varchar AS enforced)",
                                                        kConstraintName, kTableName),
                                            "JOIN pg_constraint ON conrelid = c.oid")),
-      declare_query(
-          {"information_schema", "key_column_usage"},
-          select_from_accessible(
-              fmt::format(R"(
-              {}, {}, attname AS column_name, attnum::integer AS ordinal_position,
-              NULL::integer AS position_in_unique_constraint)",
-                          kConstraintName, kTableName),
-              "JOIN pg_constraint ON conrelid = c.oid JOIN pg_attribute ON attrelid = conindid")),
+      declare_query({"information_schema", "key_column_usage"},
+                    select_from_accessible(fmt::format(R"(
+              {}, {}, attname AS column_name, array_position(conkey, attnum) AS ordinal_position,
+              key_position AS position_in_unique_constraint)",
+                                                       kConstraintName, kTableName),
+                                           R"(
+              JOIN pg_constraint ON conrelid = c.oid AND contype IN ('p', 'u', 'f')
+              JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (conkey)
+              LEFT JOIN (SELECT indexrelid, t.attnum AS key_number, i.attnum::integer AS key_position
+                         FROM pg_index JOIN pg_attribute i ON i.attrelid = indexrelid
+                         JOIN pg_attribute t ON t.attrelid = indrelid AND t.attname = i.attname) u
+                ON indexrelid = conindid AND key_number = confkey[array_position(conkey, attnum)])")),
+      declare_query({"information_schema", "referential_constraints"},
+                    select_from_accessible(fmt::format(R"(
+              {}, CASE WHEN key_name IS NOT NULL THEN current_database() END
+                AS unique_constraint_catalog,
+              key_schema AS unique_constraint_schema, key_name AS unique_constraint_name,
+              CASE confmatchtype WHEN 'f' THEN 'FULL' ELSE 'NONE' END::varchar AS match_option,
+              CASE confupdtype {} AS update_rule, CASE confdeltype {} AS delete_rule)",
+                                                       kConstraintName, kActionNames, kActionNames),
+                                           R"(
+              JOIN pg_constraint ON conrelid = c.oid AND contype = 'f'
+              LEFT JOIN (SELECT k.oid AS key_oid, conname AS key_name, nspname AS key_schema
+                         FROM pg_constraint k JOIN pg_namespace s ON s.oid = connamespace) u
+                ON key_oid = conindid)")),
       declare_query(
           {"information_schema", "constraint_column_usage"},
           select_from_accessible(
-              fmt::format("{}, attname AS column_name, {}", kTableName, kConstraintName), R"(
-              JOIN (SELECT conrelid, conname, unnest(conkey) AS number FROM pg_constraint) k
-              ON conrelid = c.oid JOIN pg_attribute ON attrelid = c.oid AND attnum = number)")),
+              fmt::format("{}, attname AS column_name, current_database() AS constraint_catalog, "
+                          "constraint_schema, conname AS constraint_name",
+                          kTableName),
+              R"(
+              JOIN (SELECT coalesce(nullif(confrelid, 0), conrelid) AS table_oid, conname,
+                           nspname AS constraint_schema, unnest(coalesce(confkey, conkey)) AS number
+                    FROM pg_constraint JOIN pg_namespace s ON s.oid = connamespace) k
+              ON table_oid = c.oid JOIN pg_attribute ON attrelid = c.oid AND attnum = number)")),
       declare_query({"information_schema", "check_constraints"},
                     select_from_accessible(
                         fmt::format(R"(

@@ -26,6 +26,15 @@ std::string get_kind_code(const CatalogRelation& relation) {
 }
 
 void add_class_rows(const ExecutionState& state, ViewRows& rows) {
+  // Clients look for foreign keys only where PostgreSQL would have their triggers.
+  std::set<const CatalogRelation*> linked_tables;
+  for (const CatalogRelation& relation : list_relations(state)) {
+    if (!relation.definition) continue;
+    for (const ForeignKeyDefinition& key : relation.definition->foreign_keys) {
+      if (key.is_enforced)
+        linked_tables.insert({&relation, state.objects->find_relation(key.referenced_table)});
+    }
+  }
   for (const CatalogRelation& relation : list_relations(state)) {
     const bool is_table = relation.kind == RelationKind::kTable;
     const TableDefinition* table = relation.definition.get();
@@ -41,6 +50,7 @@ void add_class_rows(const ExecutionState& state, ViewRows& rows) {
          {"relam", is_table && !relation.has_partitions ? kTableMethodOid : method},
          {"relhasindex", stored && (!stored->primary_key.empty() || !stored->indexes.empty())},
          {"relkind", get_kind_code(relation)},
+         {"relhastriggers", linked_tables.contains(&relation)},
          {"relhassubclass", relation.has_partitions},
          {"relispartition", relation.parent != 0},
          {"relpartbound", is_table && relation.parent != 0 ? relation.partition.bound : Value()},

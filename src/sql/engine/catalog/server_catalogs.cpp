@@ -40,11 +40,6 @@ std::vector<SystemView> declare_server_catalogs() {
 /// These list objects of kinds that cannot be created.
 std::vector<SystemView> declare_empty_catalogs() {
   return {
-      declare_view(
-          {"information_schema", "referential_constraints"}, 0,
-          "constraint_catalog name, constraint_schema name, constraint_name name, "
-          "unique_constraint_catalog name, unique_constraint_schema name, unique_constraint_name "
-          "name, match_option varchar, update_rule varchar, delete_rule varchar"),
       declare_view({"pg_catalog", "pg_matviews"}, 0,
                    "schemaname name, matviewname name, matviewowner name, tablespace name, "
                    "hasindexes bool, ispopulated bool, definition text"),

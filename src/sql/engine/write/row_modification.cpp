@@ -1,6 +1,7 @@
 #include "sql/engine/write/row_modification.h"
 
 #include "sql/dialect/check_constraints.h"
+#include "sql/dialect/foreign_keys/reference_recorder.h"
 #include "sql/engine/buffered_stream.h"
 #include "sql/engine/write/changed_row_set.h"
 #include "sql/engine/write/row_locking.h"
@@ -62,6 +63,8 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan,
                      description.has_conflict_clause ? RowDependency::kTargetTable
                      : plan.is_blind_insert()        ? RowDependency::kNoTable
                                                      : RowDependency::kOtherTables);
+  ReferenceRecorder references(*context.transaction, table);
+  if (has_row_ids) CO_RETURN_IF_ERROR(co_await references.find_referencing_tables(context));
   ChangedRowSet changed_rows;
   auto result = std::make_unique<BufferedStream>();
   std::size_t returned_size = 0;
@@ -79,19 +82,22 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan,
       CO_RETURN_IF_ERROR(result->memory.resize(returned_size));
     }
     RowBatch new_rows = select_columns(*batch, row_id_count, new_column_count);
-    if (kind == QueryKind::kMerge)
-      new_rows = select_flagged_rows(new_rows, *batch->columns[first_returned - 1]);
+    const ColumnVector* flags =
+        kind == QueryKind::kMerge ? batch->columns[first_returned - 1].get() : nullptr;
+    const ColumnVector* row_ids = has_row_ids ? batch->columns[0].get() : nullptr;
+    CO_RETURN_IF_ERROR(co_await references.record_changes(row_ids, new_rows, flags));
+    if (flags != nullptr) new_rows = select_flagged_rows(new_rows, *flags);
     const TableDependency& target = *plan.get_write_target();
     CO_RETURN_IF_ERROR(
         co_await check_new_rows(context, target.name.name, target.definition, new_rows));
     for (std::size_t row = 0; has_row_ids && row < batch->row_count; ++row) {
-      const ColumnVector& row_ids = *batch->columns[0];
-      if (!row_ids.is_null(row)) CO_RETURN_IF_ERROR(changes.delete_row(row_ids.integers[row]));
+      if (!row_ids->is_null(row)) CO_RETURN_IF_ERROR(changes.delete_row(row_ids->integers[row]));
     }
     if (new_column_count > 0 && new_rows.row_count > 0)
       CO_RETURN_IF_ERROR(co_await changes.insert_rows(std::move(new_rows)));
   }
   CO_RETURN_IF_ERROR(co_await changes.finish());
+  CO_RETURN_IF_ERROR(references.finish());
   co_return result;
 }
 

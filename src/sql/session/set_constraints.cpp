@@ -1,0 +1,84 @@
+#include "sql/session/set_constraints.h"
+
+#include "sql/ddl/ddl_execution.h"
+#include "sql/dialect/foreign_keys/reference_enforcement.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/system_definition.h"
+#include "sql/query/table_constraints.h"
+
+namespace fenceline {
+namespace {
+
+/// Applies `is_deferred` to each constraint `name` of `tables`. Returns false if there is none.
+Task<Result<bool>> set_named_mode(const StatementContext& context,
+                                  std::vector<const TableEntry*> tables, QualifiedName name,
+                                  bool is_deferred, ConstraintModes& modes) {
+  bool is_found = false;
+  for (const TableEntry* entry : tables) {
+    if (entry->name.schema != name.schema) continue;
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+    const Result<TableConstraint> constraint =
+        find_constraint(entry->name.name, *version->definition, name.name);
+    if (!constraint) continue;
+    is_found = true;
+    if (constraint->type == ConstraintType::kForeignKey &&
+        version->definition->foreign_keys[constraint->index].is_deferrable) {
+      modes.named_modes[{entry->id, name.name}] = is_deferred;
+    } else if (is_deferred) {
+      co_return make_error(ErrorCode::kWrongObjectType, "constraint \"{}\" is not deferrable",
+                           name.name);
+    }
+  }
+  co_return is_found;
+}
+
+Task<Status> set_mode(const StatementContext& context, const TableName& name, bool is_deferred,
+                      ConstraintModes& modes) {
+  const std::vector<std::string> schemas =
+      name.schema.empty() ? get_search_schemas(context) : std::vector{name.schema};
+  for (const std::string& schema : schemas) {
+    if (!context.authorization->system->schemas.contains(schema))
+      co_return ddl::make_undefined_schema_error(schema);
+    const QualifiedName full_name{schema, name.name};
+    // The first list has every table with a foreign key, and spares the load of all others.
+    for (const auto list_entries : std::array{list_dependent_tables, list_tables}) {
+      CO_ASSIGN_OR_RETURN(
+          const bool is_found,
+          co_await set_named_mode(context, list_entries(context), full_name, is_deferred, modes));
+      if (is_found) co_return Status();
+    }
+  }
+  co_return make_error(ErrorCode::kUndefinedObject, "constraint \"{}\" does not exist", name.name);
+}
+
+}  // namespace
+
+Task<Status> execute_set_constraints(SessionState& session,
+                                     const utility::SetConstraints& statement) {
+  SessionTransaction& transaction = session.transaction;
+  if (const Status status = transaction.check_in_block("SET CONSTRAINTS");
+      !status && !session.is_implicit_block)
+    session.notices.push_back(
+        {NoticeSeverity::kWarning, status.error().code, status.error().message});
+  ConstraintModes& modes = transaction.get_constraint_modes();
+  if (statement.names.empty()) {
+    modes = {statement.is_deferred};
+  } else {
+    const bool had_snapshot =
+        transaction.has_taken_snapshot() || transaction.find_writer() != nullptr;
+    CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
+    if (!had_snapshot) transaction.forget_snapshot();
+    for (const TableName& name : statement.names)
+      CO_RETURN_IF_ERROR(co_await set_mode(context, name, statement.is_deferred, modes));
+  }
+  co_return co_await run_deferred_checks(session, modes);
+}
+
+Task<Status> run_deferred_checks(SessionState& session, ConstraintModes modes) {
+  Transaction* writer = session.transaction.find_writer();
+  if (writer == nullptr || writer->get_references().deferred.is_empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
+  co_return co_await enforce_deferred_references(context, modes);
+}
+
+}  // namespace fenceline
