@@ -25,7 +25,10 @@ A check before the write must subtract deleted rows and add the statement's own.
 occurs twice in the written content. Few keys are searched in the index. For many, the partition's key hashes are sorted, at 8 bytes
 a row and in several passes if memory is short. `GROUP BY` in DuckDB would have been shorter, but cannot spill.
 
-Writers of such a table lock whole partitions. Locks on unique values would let them share a partition, and are not built.
+That needs the lock of the whole partition. With foreign keys, each open transaction that had referred to one customer would then block
+every change of any other customer. A small change therefore locks the values that its rows gain or lose, and checks before the
+write (`UniqueChanges`). It subtracts the pending rows by their keys. It scans them for a value only if the transaction already
+has that value's lock, so a series of INSERT statements stays linear without a second index of pending rows.
 
 `ON CONFLICT DO NOTHING` with several keys cannot be a join: in `(1, 'a'), (1, 'b'), (2, 'b')` the third row is inserted only because
 the second is not. `ConflictFilter` decides row by row.

@@ -3,16 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "transaction/unique_changes.h"
+
 namespace fenceline {
 namespace {
-
-struct KeyChange {
-  bool has_old_row = false;
-  /// An index in the statement's new rows.
-  std::optional<std::size_t> new_row;
-};
-
-using KeyChanges = std::map<RowKey, KeyChange>;
 
 /// Returns the first new row whose locked key the table already has.
 Task<Result<std::optional<std::size_t>>> find_duplicate(Transaction& transaction, TableId table,
@@ -21,7 +15,7 @@ Task<Result<std::optional<std::size_t>>> find_duplicate(Transaction& transaction
   std::vector<std::size_t> duplicates;
   std::vector<RowKey> keys;
   for (const auto& [key, change] : changes) {
-    if (change.has_old_row) continue;
+    if (change.old_row) continue;
     const PendingRow* pending = pending_rows.find_row(key);
     if (pending == nullptr) keys.push_back(key);
     if (pending != nullptr && !pending->is_deletion()) duplicates.push_back(change.new_row.value());
@@ -69,7 +63,7 @@ Task<Status> change_rows_by_key(Transaction& transaction, const TableState& tabl
   CO_ASSIGN_OR_RETURN(const ColumnVector new_keys,
                       encode_primary_keys(definition, new_rows.columns));
   KeyChanges changes;
-  for (const RowKey& key : old_keys) changes[key].has_old_row = true;
+  for (const auto& [row, key] : std::views::enumerate(old_keys)) changes[key].old_row = row;
   std::optional<std::size_t> duplicate;
   std::size_t kept_key_count = 0;
   for (std::size_t row = 0; row < new_rows.partitions.size(); ++row) {
@@ -79,16 +73,20 @@ Task<Status> change_rows_by_key(Transaction& transaction, const TableState& tabl
     if (std::exchange(changes[std::move(key)].new_row, row) && !duplicate) duplicate = row;
   }
 
+  UniqueChanges unique_changes(transaction, table, changes);
+  CO_RETURN_IF_ERROR(co_await unique_changes.compare_rows(deleted_rows, new_rows));
   std::vector<KeyLock> locks;
   for (const auto& [key, change] : changes) {
-    const bool keeps_key = change.has_old_row && change.new_row;
+    const bool keeps_key = change.old_row && change.new_row && !change.changes_unique_value;
     locks.push_back({key, keeps_key ? LockMode::kExclusive : LockMode::kAccessExclusive});
   }
-  CO_RETURN_IF_ERROR(co_await transaction.get_row_locker().lock_keys(id, locks, reads_table));
+  CO_RETURN_IF_ERROR(co_await transaction.get_row_locker().lock_keys(
+      id, locks, reads_table, LockWaitPolicy::kWait, unique_changes.get_locks()));
   if (has_key && !duplicate) {
     CO_ASSIGN_OR_RETURN(duplicate, co_await find_duplicate(transaction, id, changes));
   }
   if (duplicate) co_return make_duplicate_error(definition, new_rows.columns, *duplicate);
+  CO_RETURN_IF_ERROR(co_await unique_changes.check_new_values());
   const bool changes_keys = !new_rows.partitions.empty() && kept_key_count < old_keys.size();
   transaction.add_pending_rows(id, make_pending_rows(changes, new_rows), changes_keys);
   co_return Status();

@@ -51,9 +51,7 @@ Status RowChanges::delete_row(RowId row) {
 
 Task<Result<bool>> RowChanges::choose_pending_rows() {
   const std::size_t row_count = std::max(buffer_->partitions.size(), deleted_row_count_);
-  // No key lock protects the values of a unique index.
-  if (version_.definition->has_unique_index() || open_partition_count_ > 0 || sorter_ ||
-      row_count > kMaxContendedKeyLockCount ||
+  if (open_partition_count_ > 0 || sorter_ || row_count > kMaxContendedKeyLockCount ||
       (version_.definition->primary_key.empty() && may_delete_)) {
     co_return false;
   }
@@ -62,7 +60,12 @@ Task<Result<bool>> RowChanges::choose_pending_rows() {
   const bool is_small = row_count <= kMaxKeyLockCount && buffer_->get_size() <= kMaxKeyChangeSize;
   const OpenTable& table = transaction_.get_write_set().get_table(entry_.id);
   const auto partitions = std::ranges::to<std::vector>(partitions_);
-  if (std::ranges::all_of(partitions, std::bind_front(&OpenTable::owns_partition, &table))) {
+  const auto is_owned = std::bind_front(&OpenTable::owns_partition, &table);
+  const std::size_t unique_index_count =
+      std::ranges::count_if(version_.definition->indexes, &IndexDefinition::is_unique);
+  // `UniqueChanges` needs a lock for each value that a pending row has gained.
+  if (unique_index_count > 0 && std::ranges::any_of(partitions, is_owned)) co_return false;
+  if (std::ranges::all_of(partitions, is_owned)) {
     // Each of a series of small INSERT statements would otherwise rewrite a block.
     if (!is_small || dependency_ != RowDependency::kNoTable) co_return false;
   } else if (!is_small && table.pending_rows.is_empty() &&
@@ -74,7 +77,8 @@ Task<Result<bool>> RowChanges::choose_pending_rows() {
                         co_await locker.try_lock_partitions(entry_.id, partitions));
     if (is_locked) co_return false;
   }
-  const std::size_t row_size = PendingRows::kRowOverhead + buffer_->columns.size() * sizeof(Value);
+  const std::size_t row_size = (1 + unique_index_count) * PendingRows::kRowOverhead +
+                               buffer_->columns.size() * sizeof(Value);
   const std::size_t size = buffer_->get_size() + row_count * row_size;
   co_return tables.get_pending_size(entry_.id) < get_write_memory_size() / 4 &&
       tables.reserve_pending_memory(size);

@@ -65,6 +65,17 @@ std::vector<LockUse> list_partition_locks(const OpenTable& table,
 
 }  // namespace
 
+std::optional<LockTarget> make_unique_target(const TableState& table, const IndexDefinition& index,
+                                             std::span<const Value> row) {
+  LockTarget target{LockKind::kKey, {table.entry.name.schema, index.name}};
+  for (const ColumnId id : index.columns) {
+    const Value& value = row[table.version->definition->get_column_index(id)];
+    if (is_null(value)) return std::nullopt;
+    append_key_value(target.element, value);
+  }
+  return target;
+}
+
 bool RowLocker::holds_keys(TableId table, std::uint32_t partition) const {
   const LockTarget target = make_partition_target(write_set_.get_table(table), partition);
   return locks_.holds_lock(target, LockMode::kRowExclusive) ||
@@ -123,7 +134,8 @@ std::unexpected<Error> RowLocker::report_conflict(const OpenTable& table) {
 }
 
 Task<Status> RowLocker::lock_keys(TableId table_id, std::span<const KeyLock> keys, bool were_read,
-                                  LockWaitPolicy policy) {
+                                  LockWaitPolicy policy,
+                                  std::span<const LockTarget> unique_values) {
   const OpenTable& table = write_set_.get_table(table_id);
   // All statements lock in one order, partitions first, so that no two of them deadlock.
   std::vector<LockUse> partition_locks;
@@ -144,6 +156,8 @@ Task<Status> RowLocker::lock_keys(TableId table_id, std::span<const KeyLock> key
     if (has_primary_key(table)) locks.push_back({make_key_target(table, key.key), key.mode});
   }
   locks.insert(locks.begin(), partition_locks.begin(), partition_locks.end());
+  for (const LockTarget& value : unique_values)
+    locks.push_back({value, LockMode::kAccessExclusive});
   CO_ASSIGN_OR_RETURN(const bool has_changed,
                       co_await acquire_locks(table, std::move(locks), LockMode::kRowShare, policy));
   if (!has_changed || !were_read) co_return Status();
@@ -192,6 +206,16 @@ std::vector<LockUse> RowLocker::list_writes(const OpenTable& table) const {
   const PendingRowList rows = table.pending_rows.list_rows();
   for (const PendingRowSpan part : divide_by_partition(rows))
     writes.push_back({make_partition_target(table, part[0]->partition), LockMode::kRowExclusive});
+  // The lock of a removed value is not listed, so it is held until the commit is decided.
+  for (const IndexDefinition& index : table.current->version->definition->indexes) {
+    if (!index.is_unique()) continue;
+    for (const auto& row : rows) {
+      if (row->is_deletion()) continue;
+      std::optional<LockTarget> value = make_unique_target(*table.current, index, row->values);
+      if (value && locks_.holds_lock(*value, LockMode::kAccessExclusive))
+        writes.push_back({*std::move(value), LockMode::kAccessExclusive});
+    }
+  }
   if (!has_primary_key(table)) return writes;
   for (const auto& row : rows) {
     LockUse& write = writes.emplace_back(make_key_target(table, row->key), LockMode::kExclusive);

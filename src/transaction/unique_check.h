@@ -11,7 +11,8 @@
 ///
 /// Those columns include the partition column, so such rows would share a partition. A writer
 /// searches the content that it has written, and holds an exclusive lock on that partition or its
-/// table, so no concurrent row can be missing from it. See journal/constraints.md.
+/// table, so no concurrent row can be missing from it. Pending rows use unique_changes.h instead.
+/// See journal/constraints.md.
 namespace fenceline {
 
 /// Replaces `key` with the values in the columns `indexes` of `row`. Returns false if one is NULL.

@@ -92,7 +92,7 @@ class LockingRun {
     RowLocker& locker = transaction_.get_row_locker();
     // Where a change locks the partition, two holders of keys would deadlock in their changes.
     const TableDefinition& definition = *table_.version->definition;
-    if (!may_lock_keys || definition.primary_key.empty() || definition.has_unique_index()) {
+    if (!may_lock_keys || definition.primary_key.empty()) {
       const auto partitions = ids | std::views::transform(get_row_partition) |
                               std::ranges::to<std::set>() | std::ranges::to<std::vector>();
       const LockMode mode =
