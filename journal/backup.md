@@ -45,3 +45,12 @@ so a pass also copies the metadata of new garbage trees.
 
 The model has 34 million states with 6 slots. 1,500 seeds of the simulator ran 20,000 passes, 14,000 failed ones, 990 sweeps and 444
 promotions.
+
+## Target T18
+
+`docs/backup.md` has the figures. A promotion first took 31 and 32 s, and 15 s after these two changes, which were not measured apart:
+
+- It audited the log twice, reading up to 1,024 slots one by one. The second audit looks for later keys, which prove nothing in a backup.
+- It read every former version. Seven days of 20 corrections a second have 12 million, or over an hour (computed). `verify` still does.
+
+The count of requests gives 9 minutes for 250 TB. The two measured times, on an overloaded machine, extrapolate to 12.

@@ -29,6 +29,10 @@ These commits have no description and one unlinked object, so real ones are larg
 10 GB in all with those corrections (computed). On a real server, restoring a dropped table of 2,000 small partitions took
 32 to 40 ms in three runs.
 
+`python -m faults.measure_backup year` runs 8,760 jobs of 8 exchanges on real servers, with a history of 5 s. A replica started in 0.2 to 0.8 s
+in each month, without a trend, and a running one kept 124 to 127 MiB. The primary grew from 178 to 202 MiB. It grows by the same 2 MiB for
+each 11,680 commits without a history, and the cause is not yet known.
+
 ## What may be deleted
 
 With one horizon, a commit's own list of unlinked objects stays exact until a restore gives an object a second

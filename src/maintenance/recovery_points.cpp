@@ -215,7 +215,8 @@ class RecoverySearch {
   }
 
   Task<Status> add_point(LogState state) {
-    const AuditedLog log{.state = state, .problem = problem_, .start_time = start_time_};
+    AuditedLog log{.state = state, .problem = problem_, .start_time = start_time_};
+    if (objects_.lease.message) log.lease.bytes = encode_log_object(*objects_.lease.message);
     RecoveryPoint point{std::move(state)};
     CO_ASSIGN_OR_RETURN(point.losses, co_await find_missing_objects(reader_, lister_, log,
                                                                     options_.max_verified_size,

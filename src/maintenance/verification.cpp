@@ -54,6 +54,7 @@ class Verifier {
     }
     report.object_count = walk_.get_totals().object_count;
     report.byte_count = walk_.get_totals().byte_count;
+    report.unverified_count = walk_.get_totals().unverified_count;
     co_return Status();
   }
 
@@ -302,7 +303,11 @@ Task<Result<VerificationReport>> find_missing_objects(ObjectReader& reader, Obje
   }
   ObjectWalk walk(bulk_reader, objects, {.accepts_listed_size = accepts_listed_size});
   Verifier verifier(bulk_reader, objects, walk, log);
-  CO_RETURN_IF_ERROR(co_await verifier.verify_references());
+  CO_RETURN_IF_ERROR(co_await verifier.verify_fences());
+  CO_RETURN_IF_ERROR(co_await verifier.verify_tables());
+  // A backup has checked its former versions as it copied them, and millions would take hours.
+  if (!accepts_listed_size || !is_backup(log))
+    CO_RETURN_IF_ERROR(co_await verifier.verify_history());
   co_return std::move(verifier.report);
 }
 

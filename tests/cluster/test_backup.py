@@ -163,3 +163,18 @@ def test_copies_to_a_bucket_with_object_lock(start_cluster, tmp_path):
         assert parse_report(backup.run_offline_command("reincarnate"))["lsn"] == lsn
         with backup.connect() as reader:
             assert reader.execute(SUM_QUERY).fetchone() == (20000, 60000)
+
+
+def test_only_verify_reads_the_history_of_a_large_backup(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    with cluster.connect() as writer:
+        create_lines(writer)
+        parse_report(backup.run_backup())
+        former_key = max(key for key in backup.list_keys() if key.endswith(".table"))
+        writer.execute("UPDATE lines SET amount = 2")
+    parse_report(backup.run_backup())
+    backup.s3.delete_object(Bucket=BUCKET, Key=f"backup/{former_key}")
+    assert "end the history" in backup.run_offline_command("reincarnate").stderr
+    parse_report(backup.run_offline_command("reincarnate", "--max-verified-size=0"))
+    assert former_key in backup.run_offline_command("verify").stdout
