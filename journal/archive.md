@@ -109,3 +109,17 @@ The first full run used default options. Its replicas took 14 to 42 ms of CPU ti
 directories. The requests were hedges. The time was the fill thread's: three replicas own 6,000 tables each, and each new plan made them
 derive the resident indexes of those, although they had room for none. That also loaded all merged segments, and a replica had 2.0 GB
 resident. The filler now skips this for a table without planned copies. The documented command now turns the fill and hedging off.
+
+## Lookups during a new month and an index build
+
+`archive-job` cannot send 18,000 lookups/s: aliases share no cache entry, so no disk here holds the popular months. It keeps the
+main job's store requests instead, about 1,900 a second. `docs/performance.md` has the runs.
+
+- The first run ended with a wrong answer, which was the generator's. A filter depends on the hash bits that select its shard, so one object
+  cannot be every shard of an unmerged segment. The new month now has distinct shards for its real values.
+- A replica [crashed](bug-V171-fill-crashes-after-plan-change.md).
+- The build costs no refusal, and no partition change waited for it. It indexed about 150 small blocks a second, or 25 TB in 12 h (calculated).
+- The unmerged month adds about 400 GETs/s at 300 lookups/s, and causes refusals at 400. Its filters have 1.5 GB, which a real pool would hold as
+  staged data. That was not measured: it needs `ARCHIVE_DISK_CACHE` of several GiB. Otherwise the remedy is that an exchange moves the
+  staging table's merged segment, so that a lookup reads one more page instead of 50 filters.
+- A replica had 1.7 to 2.5 GB resident with a memory cache of 512 MiB. We did not find out what holds it. Each of 3 replicas owns two thirds of the tables.
