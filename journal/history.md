@@ -33,6 +33,8 @@ These commits have no description and one unlinked object, so real ones are larg
 in each month, without a trend, and a running one kept 124 to 127 MiB. The primary grew from 178 to 202 MiB. It grows by the same 2 MiB for
 each 11,680 commits without a history, and the cause is not yet known.
 
+The 600 changes of the profile `small` took 9.2, 9.5 and 9.3 s with the history, and alternately 9.7, 9.5 and 8.9 s without it.
+
 ## What may be deleted
 
 With one horizon, a commit's own list of unlinked objects stays exact until a restore gives an object a second
