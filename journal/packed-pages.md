@@ -26,6 +26,17 @@ Each read opened and closed a file, and a miss in the page cache went to another
 One core writes 153 MB/s of pages from decoded columns, and 109 MB/s from Parquet. That misses the aim of 300 MB/s: the four fill
 threads convert about 0.5 GB/s of Parquet, and the simulated cold start does not include that limit.
 
+Much of that shortfall was the machine's load. The best of 30 passes over each column gave these MB/s, in nine alternating runs at a load of 60,
+with equal output:
+
+| Encoder | Median | Range |
+|---|---|---|
+| As above | 212 | 180 to 282 |
+| The minimum and the maximum in eight lanes | 243 | 194 to 320 |
+| That, and no search for runs after 40 values without one | 342 | 220 to 359 |
+
+The two text columns take two thirds of the remaining time. The rate from Parquet was not measured again.
+
 ## Finding a page
 
 A section of a manifest lists all row groups, and decoding one block's list takes about 70 µs. The direct path keeps only the *runs* of a

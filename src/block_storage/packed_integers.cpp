@@ -30,12 +30,23 @@ void append_zigzag(std::string& output, std::int64_t value) {
 struct Frame {
   explicit Frame(Integers values) {
     if (values.empty()) return;
-    std::int64_t lowest = values.front();
-    std::int64_t highest = lowest;
-    for (const std::int64_t value : values) {
-      lowest = std::min(lowest, value);
-      highest = std::max(highest, value);
+    // Independent lanes, because one chain of comparisons waits for the latency of each.
+    constexpr std::size_t kLaneCount = 8;
+    std::array<std::int64_t, kLaneCount> minima;
+    minima.fill(values.front());
+    std::array<std::int64_t, kLaneCount> maxima = minima;
+    const auto include_value = [&](std::size_t lane, std::int64_t value) {
+      minima[lane] = std::min(minima[lane], value);
+      maxima[lane] = std::max(maxima[lane], value);
+    };
+    Integers remaining = values;
+    for (; remaining.size() >= kLaneCount; remaining = remaining.subspan(kLaneCount)) {
+#pragma GCC unroll 8
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane) include_value(lane, remaining[lane]);
     }
+    for (const std::int64_t value : remaining) include_value(0, value);
+    const std::int64_t lowest = std::ranges::min(minima);
+    const std::int64_t highest = std::ranges::max(maxima);
     minimum = lowest;
     const std::uint64_t range = subtract_wrapping(highest, lowest);
     if (range == 0) return;
@@ -69,7 +80,7 @@ class IntegerEncoding {
  public:
   IntegerEncoding(Integers values, std::int64_t slope)
       : values_(values), slope_(slope), frame_(values), bit_count_(values.size() * frame_.width) {
-    if (frame_.width == 0) return;
+    if (frame_.width == 0 || RowMapping::starts_without_runs(values)) return;
     mapping_.find_runs(values);
     const std::size_t length_width = std::bit_width(values.size() / mapping_.entry_count) + 1;
     if (!accept_size(mapping_.entry_count * (frame_.width + length_width)))

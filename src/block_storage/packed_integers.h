@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -90,6 +91,13 @@ class FrameReader {
 /// Maps each row to one of the stored values, which are the *entries*.
 struct RowMapping {
   enum class Kind : std::uint8_t { kIdentity, kRuns, kDictionary };
+
+  /// Whether the leading values show that runs would not pay.
+  template <typename T>
+  static bool starts_without_runs(std::span<const T> values) {
+    const auto prefix = values.first(std::min(values.size(), kMaxDistinctPrefix));
+    return prefix.size() < values.size() && std::ranges::adjacent_find(prefix) == prefix.end();
+  }
 
   /// Makes one entry for each run of equal values.
   template <typename T>

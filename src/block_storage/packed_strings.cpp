@@ -195,7 +195,8 @@ void append_entries(std::string& output, Strings entries) {
 
 void append_strings(std::string& output, Strings values) {
   RowMapping mapping;
-  mapping.find_runs(values);
+  mapping.entry_count = values.size();
+  if (!RowMapping::starts_without_runs(values)) mapping.find_runs(values);
   if (mapping.entry_count > values.size() / 8) {
     RowMapping dictionary;
     if (dictionary.find_distinct(values, mapping.entry_count / 2, absl::Hash<std::string_view>())) {
