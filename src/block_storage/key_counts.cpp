@@ -221,7 +221,7 @@ std::string encode_key_counts(std::span<const PhysicalType> types, const ColumnV
        column_count <= std::min(types.size(), kMaxCountedColumnCount) && !lists.empty();
        ++column_count) {
     const std::size_t min_rows_per_value =
-        values.size() <= kMaxUnselectiveValueCount ? 2 : kMinRowsPerPrefix;
+        values.size() <= kMaxUnselectiveValueCount ? 1 : kMinRowsPerPrefix;
     values = count_prefixes(types.first(column_count), keys, rows);
     if (values.size() * min_rows_per_value > rows.size()) break;
     const std::string list =
