@@ -16,4 +16,7 @@ The status page showed the total of the store requests. It showed neither which 
 | A miss ratio curve from sampled reuse distances | Not built. It describes an LRU cache, and 88% of the pool is planned |
 | **Run the selection of copies again for each capacity** | Built. It reuses the sorted order, and shows where added space goes to second copies instead |
 
+Doing that in each plan about doubled its time for a million partitions, so it is now repeated only after 60 µs for each partition.
+
 The estimate scales a table's measured requests by its share of reads that are not resident. It ignores that the demand-filled part grows too.
+For `month-end` at 1/40, it predicted that twice the disk would leave 60% of the requests. A run with that disk left 52%.

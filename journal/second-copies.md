@@ -23,6 +23,18 @@ of the new plan in the pool, at the start of the peak. An earlier run without po
 
 The same run now keeps 2 + 4.5 months from start to end, with 0.105 misses for each lookup.
 
+## A batch must not remove them
+
+*Popular* is relative to the mean, so a batch that reads whole histories can make every partition popular. The pool then counted as too small,
+which dropped all second copies and the other metadata. Now the rule is applied to the groups that lead by two priorities, as long as they have 40%
+of all reads. A heavier batch still removes them, because the planner cannot see that it reads in key order and needs few requests.
+
+## Old indexes
+
+At 1/40, a third of the pool of `large-partitions` held two copies of 120 indexes that are not merged. Second copies of unpopular metadata
+are now limited to 4% of the pool. At full size, simulated, that lowers the requests for each query from 0.051 to 0.048; after a zone's loss they are 0.067.
+Real runs at 1/40 showed no gain (0.064 both times): the large table got no further month, probably because one of the three disks was full.
+
 ## The newest partition ranked too low
 
 A merged index counts towards the table's last partition, and its reads for each byte included those bytes. In five of the

@@ -24,6 +24,8 @@ constexpr double kSampleCountPerRange = 16;
 constexpr double kResamplingFactor = 1.5;
 /// One plan may start the moves of this period.
 constexpr Duration kMoveBurstPeriod = std::chrono::seconds(30);
+/// A forecast takes about as long as the rest of a plan.
+constexpr Duration kForecastIntervalPerPartition = std::chrono::microseconds(60);
 /// Columns are measured only if the data exceeds this share of the pool, and so may not fit twice,
 /// and only in tables that have a partition of this size.
 constexpr double kMinMeasuredPoolShare = 0.35;
@@ -214,7 +216,10 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
   std::erase_if(sampled_keys_, [&](const auto& entry) { return !tables.contains(entry.first); });
   PlanDraft draft = make_draft(tables, popularity);
   TargetSelection selection(draft, owners, options_);
-  forecast_ = selection.forecast_capacities();
+  if (now >= next_forecast_time_) {
+    forecast_ = selection.forecast_capacities();
+    next_forecast_time_ = now + kForecastIntervalPerPartition * std::ssize(draft.partitions);
+  }
   selection.select_for_pool();
   std::vector<KeySampleRequest> requests;
   for (TableDraft& table : draft.tables) update_ranges(table, owners, requests);

@@ -49,7 +49,7 @@ class ResidencyPlanner {
   /// stays unchanged until the grace period of the others ends, and then uses the draining ones.
   PlanningResult make_plan(const TableLayouts& tables, const PopularityModel& popularity,
                            std::span<const PlannerMember> members, TimePoint now);
-  /// As of the last plan.
+  /// As of a recent plan: with a million partitions, it is renewed once a minute.
   const CapacityForecast& get_forecast() const { return forecast_; }
 
  private:
@@ -93,6 +93,7 @@ class ResidencyPlanner {
   PlannerOptions options_;
   std::shared_ptr<const ResidencyPlan> plan_ = std::make_shared<ResidencyPlan>();
   CapacityForecast forecast_;
+  TimePoint next_forecast_time_;
   bool is_plan_restored_ = false;
   /// When the moves so far would end at `PlannerOptions::moved_bytes_per_second`.
   TimePoint move_end_time_;

@@ -22,9 +22,14 @@ constexpr int kSmallPoolPriorityMargin = 2;
 /// They stay down to the second share, because dropping them replaces a third of the pool's data.
 constexpr double kMinReplicatedReadShare = 0.85;
 constexpr double kMinRetainedReadShare = 0.75;
+/// Of all reads. It is low, because those of a batch in key order rarely need a request each.
+constexpr double kMinRetainedTotalShare = 0.4;
 /// A second copy ranks this many priorities below a first one. It saves a third as many misses, and
 /// only while a zone is lost. See journal/second-copies.md.
 constexpr int kSecondCopyPriorityOffset = 3;
+/// The limit of second copies of other partitions' metadata. Manifests fit, but indexes that are
+/// not merged could take a fifth of the pool.
+constexpr double kMaxSecondMetadataShare = 0.04;
 
 double sum_groups(const auto& groups, auto get_value) {
   return std::ranges::fold_left(groups | std::views::transform(get_value), 0.0, std::plus());
@@ -116,42 +121,63 @@ void TargetSelection::select_copies() {
     metadata_bytes += partition.metadata_bytes;
   }
   const double limit = options_.resident_share;
-  const double single_bytes = metadata_bytes + sum_groups(popular_, &ColumnGroup::get_block_bytes);
+  const auto sum_single_bytes = [&](ColumnGroups groups) {
+    return metadata_bytes + sum_groups(groups, &ColumnGroup::get_block_bytes);
+  };
   const double single_limit = had_copies(popular_, 1) ? limit : limit - kHysteresisShare;
-  if (single_bytes > single_limit * capacity_bytes_) return select_for_small_pool();
+  ColumnGroups leading = popular_;
+  const bool is_small = sum_single_bytes(leading) > single_limit * capacity_bytes_;
+  // A batch can make all old partitions popular, although the leading ones keep most reads.
+  if (is_small) leading = list_groups(find_marginal_priority() + kSmallPoolPriorityMargin);
+  const bool replicates = should_replicate(leading, sum_single_bytes(leading));
+  if (is_small && !replicates) {
+    add_copies(popular_, Content::kMetadata, 0, options_.small_pool_metadata_share);
+    add_copies(leading, Content::kAll, 0, limit);
+    return;
+  }
 
   // Both fit in the pool. If one member is full, it must lack other metadata, not a popular block.
-  add_copies(popular_, Content::kAll, 0, limit);
+  add_copies(leading, Content::kAll, 0, limit);
   add_copies(order_, Content::kMetadata, 0, limit);
-  replicate_popular_groups(single_bytes);
+  if (replicates) add_second_copies();
   if (add_copies(order_, Content::kAll, 0, limit)) add_copies(order_, Content::kAll, 1, limit);
 }
 
-void TargetSelection::replicate_popular_groups(double single_bytes) {
+bool TargetSelection::should_replicate(ColumnGroups groups, double single_bytes) const {
   double free_bytes = options_.replicated_share * capacity_bytes_ - single_bytes;
   double covered_share = 0;
-  for (const ColumnGroup& group : popular_) {
+  for (const ColumnGroup& group : groups) {
     free_bytes -= group.get_block_bytes() + group.get_metadata_bytes();
     if (free_bytes >= 0) covered_share += group.get_read_share();
   }
-  const double min_share =
-      had_copies(popular_, 2) ? kMinRetainedReadShare : kMinReplicatedReadShare;
-  if (covered_share <= min_share * sum_groups(popular_, &ColumnGroup::get_read_share)) return;
+  if (!had_copies(groups, 2))
+    return covered_share >
+           kMinReplicatedReadShare * sum_groups(popular_, &ColumnGroup::get_read_share);
+  return covered_share >
+         std::max(kMinRetainedTotalShare,
+                  kMinRetainedReadShare * sum_groups(groups, &ColumnGroup::get_read_share));
+}
+
+void TargetSelection::add_second_copies() {
   const auto list_level = [&](int priority) {
     return list_groups(priority).subspan(list_groups(priority + 1).size());
   };
   const double limit = options_.resident_share;
   const int top_priority = kPopularPriority + kSecondCopyPriorityOffset - 1;
   add_copies(list_groups(top_priority), Content::kAll, 1, limit);
-  add_copies(order_, Content::kMetadata, 1, options_.replicated_share);
+  double free_bytes = kMaxSecondMetadataShare * capacity_bytes_;
+  auto end = order_.begin();
+  for (; end != order_.end() && free_bytes > 0; ++end) {
+    if (end->partition->metadata_copy_count < 2) free_bytes -= end->get_metadata_bytes();
+  }
+  add_copies({order_.begin(), end}, Content::kMetadata, 1, options_.replicated_share);
   for (int priority = top_priority - 1; priority >= kPopularPriority; --priority) {
     add_copies(list_level(priority - kSecondCopyPriorityOffset + 1), Content::kAll, 0, limit);
     add_copies(list_level(priority), Content::kAll, 1, limit);
   }
 }
 
-void TargetSelection::select_for_small_pool() {
-  add_copies(popular_, Content::kMetadata, 0, options_.small_pool_metadata_share);
+int TargetSelection::find_marginal_priority() const {
   double bytes = 0;
   int marginal_priority = 0;
   for (const ColumnGroup& group : order_) {
@@ -159,8 +185,7 @@ void TargetSelection::select_for_small_pool() {
     bytes += group.get_block_bytes() + group.get_metadata_bytes();
     if (bytes > capacity_bytes_) break;
   }
-  add_copies(list_groups(marginal_priority + kSmallPoolPriorityMargin), Content::kAll, 0,
-             options_.resident_share);
+  return marginal_priority;
 }
 
 bool TargetSelection::add_copies(ColumnGroups groups, Content content, std::size_t copy_index,

@@ -61,9 +61,11 @@ class TargetSelection {
   };
 
   void select_copies();
-  void select_for_small_pool();
-  /// `single_bytes` are those of all metadata and of one copy of the popular groups.
-  void replicate_popular_groups(double single_bytes);
+  /// Returns the priority at which single copies would fill the pool.
+  int find_marginal_priority() const;
+  /// `single_bytes` are those of all metadata and of one copy of `groups`.
+  bool should_replicate(ColumnGroups groups, double single_bytes) const;
+  void add_second_copies();
   /// Adds the copy `copy_index` to each of `groups` that has the preceding one, as far as the
   /// planned bytes stay within `limit_share` of the pool. Returns whether all have it.
   bool add_copies(ColumnGroups groups, Content content, std::size_t copy_index, double limit_share);

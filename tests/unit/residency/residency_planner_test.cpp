@@ -238,6 +238,33 @@ TEST_F(ResidencyPlannerTest, spreads_a_table_of_small_partitions_over_all_member
   EXPECT_GT(sum_planned_bytes(), 0.5 * sum_capacities(members_));
 }
 
+TEST_F(ResidencyPlannerTest, keeps_second_copies_while_a_batch_reads_every_partition) {
+  TableLayout layout = *tables_[kTable];
+  for (PartitionSize& size : std::span(layout).first(kMonthCount - 12))
+    size = {size.lower_bound, size.block_bytes / 3, size.metadata_bytes / 3};
+  layout.front().block_bytes = 10'000'000'000;  // Lowers the mean of the reads for each byte.
+  tables_[kTable] = std::make_shared<const TableLayout>(layout);
+  run_traffic();
+  for (int round = 0; round < 30; ++round) {
+    std::vector<PartitionReadCount> counts;
+    for (int month = 0; month < kMonthCount; ++month)
+      counts.emplace_back(kTable, make_month_bound(month), 300);
+    model_.record_reads(tables_, counts, now_);
+    run_traffic(1);
+  }
+  expect_copy_counts(2);
+}
+
+TEST_F(ResidencyPlannerTest, prefers_blocks_to_second_copies_of_large_old_indexes) {
+  TableLayout layout = *make_monthly_layout(60'000'000);
+  for (PartitionSize& size : layout) size.metadata_bytes = 8'000'000;
+  tables_[kTable] = std::make_shared<const TableLayout>(layout);
+  run_traffic();
+  expect_copy_counts(2);
+  EXPECT_EQ(get_target(100).metadata_copy_count, 1);
+  EXPECT_EQ(get_target(38).copy_count, 1);
+}
+
 TEST_F(ResidencyPlannerTest, leaves_most_of_a_small_pool_to_demand_filling) {
   set_members(40, kDiskBytes / 6);
   run_traffic();
