@@ -49,5 +49,20 @@ group would otherwise be used once in each cycle, and stay for ever.
 | Key counts and misses by key | 0.102 | 55 ms | 0.05% |
 
 The first row was at the request limit, so its demand was higher than its reads. **Misses by key gained nothing here**, where the simulation
-predicted 0.011. We did not isolate why. The memory cache already holds the results of the popular keys, and the warm-up's 7,500
-misses for each replica fill the 4 MiB about once.
+predicted 0.011.
+
+## Why misses by key gained nothing
+
+The warm-up's 30,000 misses fill the demand-filled cache with slices only about once, so nearly every miss is a first read, which no
+capacity prevents. And a slice is cached by its selector, not by its key: an account's month, each of its invoices, its latest lines and its
+total miss separately, whereas one row group served them all. A model of the traffic with seven resident months and an unlimited cache gives
+these requests for each query:
+
+| A miss caches | Uniform | An account's month | Invoice | 60 totals | Latest lines | Sum |
+|---|---|---|---|---|---|---|
+| Nothing | 0.044 | 0.040 | 0.015 | 0.008 | 0.005 | 0.111 |
+| Its selector, as built | 0.044 | 0.028 | 0.012 | 0.007 | 0.002 | 0.093 |
+| Its account, as the floor assumed | 0.044 | 0.026 | 0.008 | 0.006 | 0.002 | 0.086 |
+
+That explains 0.007 of the 0.011. Most of it is out of reach: an index locates a row group, not an account, so a lookup of an invoice
+cannot know that one account's rows are all its matches. Caching all columns of an account for the other kinds would save about 0.003, and was not built.

@@ -40,8 +40,8 @@ def run_cluster(arguments: argparse.Namespace, name: str, *options: str) -> Iter
         directory = f"--dir={arguments.directory / name}"
         return subprocess.check_output([program, "cluster", words[0], directory, *words[1:]])
 
-    address = f"--base-port={arguments.base_port}"
-    run_command("up", "--detach", "--store-profile=fast", "--standbys=0", address, *options)
+    address = (f"--host={arguments.host}", f"--base-port={arguments.base_port}")
+    run_command("up", "--detach", "--store-profile=fast", "--standbys=0", *address, *options)
     try:
         yield json.loads(run_command("status", "--json"))
     finally:
@@ -98,7 +98,7 @@ def compute_floors(
     read_counts = collections.Counter(
         (partition, query.kind.endswith("totals"))
         for query in measured
-        if query.kind != "batch"
+        if "batch" not in query.kind
         for partition in {shape.get_partition(*run[:2]) for run in query.runs}
     )
 
@@ -123,7 +123,7 @@ def compute_floors(
             if (partition, query.kind.endswith("totals")) not in resident and units - cached:
                 missed.add(partition)
                 cached |= units if query.kind != "export" else set()
-        if index >= len(warm_up) and query.kind != "batch":
+        if index >= len(warm_up) and "batch" not in query.kind:
             floors[query.kind] += len(missed)
     return floors
 
@@ -166,13 +166,12 @@ def measure_shape(arguments: argparse.Namespace, name: str) -> None:
                 )
                 read_counts[kind] += count_demand_reads(replicas)
         with psycopg.connect(status["primary_dsn"]) as primary:
-            copies = primary.execute(
-                "SELECT target_copies, narrow_copies, count(*) FROM fenceline.cache"
-                " WHERE narrow_copies > 0 GROUP BY 1, 2 ORDER BY 1 DESC, 2 DESC"
-            ).fetchall()
+            copies = [
+                row[0] for row in primary.execute("SELECT target_copies FROM fenceline.cache")
+            ]
     floors = compute_floors(shape, sizes, warm_up, measured)
-    plan = ", ".join("{2} with {0}/{1}".format(*row) for row in copies)
-    print(f"{name}: {sum(sizes.values()) / 1e6:.0f} MB; partitions by whole/narrow copies: {plan}")
+    plan = f"{copies.count(2)} whole partitions are resident twice, and {copies.count(1)} once"
+    print(f"{name}: {sum(sizes.values()) / 1e6:.0f} MB; {plan}")
     rows = [(kind, count, floors[kind]) for kind, count in read_counts.items()]
     for kind, count, floor in [*rows, ("all", sum(read_counts.values()), floors.total())]:
         print(f"  {kind:20}{count / len(measured):8.4f}   floor {floor / len(measured):.4f}")
@@ -182,6 +181,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=list(SHAPES))
     parser.add_argument("--bin", type=Path, default=Path(__file__).parents[1] / "build/bin")
+    parser.add_argument("--host", default="127.0.0.1", help="a loopback address")
     parser.add_argument("--base-port", type=int, default=5433)
     parser.add_argument("--warm-up-queries", type=int, default=30_000)
     parser.add_argument("--queries", type=int, default=10_000)

@@ -158,6 +158,7 @@ class Traffic:
         self.key_condition = f"{'tenant = %s AND ' * shape.has_tenants}account = %s"
         accounts = self.random.sample(range(1, shape.account_count), shape.account_count - 1)
         self.batch = itertools.cycle(itertools.product(range(shape.period_count // 2), accounts))
+        self.ordered_accounts = itertools.cycle(sorted(accounts, key=shape.make_key))
 
     def draw_rank(self, count: int, exponent: float) -> int:
         sums = accumulate_power_law(count, exponent)
@@ -201,6 +202,10 @@ class Traffic:
             query = self.make_invoice(account, period)
         elif kind.endswith("page"):
             query = self.make_page(account, period, uses_offset="offset" in kind)
+        elif kind == "ordered_batch":
+            account = next(self.ordered_accounts)
+            text = f"{self.select} {self.key_condition} ORDER BY day, line"
+            query = Query("", text, shape.make_key(account), self.list_runs(account, range(count)))
         elif kind == "export":
             query = self.make_export(period)
         else:
@@ -282,6 +287,7 @@ SHAPES = {
         PORTAL_MIX | PAGES_MIX | {"large_invoice": 10}, has_large_account=True, account_count=9000
     ),
     "batch": Shape({kind: 20 * n for kind, n in PORTAL_MIX.items()} | {"batch": 1000, "export": 1}),
+    "ordered-batch": Shape(PORTAL_MIX | {"ordered_batch": 5}),
     # Do not tune on this one. It shows whether a gain on the others is general.
     "held-out": Shape(
         {"period": 30, "invoice": 25, "latest": 20, "history_totals": 3, "batch": 10}
