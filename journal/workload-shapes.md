@@ -20,7 +20,7 @@ Requests on demand for each query; one run each, with the same seed.
 | `large-account` | 0.097 | 0.092 | 0.069 | 0.032 |
 | `text-latest` | 0.076 | | 0.073 | 0.048 |
 | `wide` | 0.076 | | 0.075 | 0.052 |
-| `ordered-batch` | | | 0.168 | 0.032 |
+| `ordered-batch` | 0.764 | | 0.168 | 0.032 |
 | `held-out`, whose figures were first read at the end | 3.48 | | 0.087 | 0.027 |
 
 The changes were not built one by one. Each affects other kinds of query, whose counts show its gain:
