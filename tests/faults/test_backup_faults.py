@@ -7,7 +7,7 @@ import pytest
 from faults.fault_steps import add_request_counter, wait_for_fault
 from support.backup import Backup, parse_report
 from support.programs import BIN_DIRECTORY
-from support.server import fetch_metrics
+from support.server import REPLICA_KEYS, fetch_metrics
 from support.store_emulator import StoreEmulator
 from support.waiting import wait_until
 
@@ -182,3 +182,13 @@ def test_a_slow_backup_keeps_the_source_from_collecting_what_it_needs(start_clus
             target.admin.remove_fault(hold)
             assert process.wait() == 0
     assert parse_report(backup.run_offline_command("verify"))["lsn"] == lsn
+
+
+def test_the_source_needs_only_the_credentials_of_a_replica(start_cluster, target):
+    backup = create_backup(start_cluster(replicas=0), target)
+    backup.environment |= REPLICA_KEYS
+    assert "AccessDenied" in backup.run_backup().stderr
+    backup.environment["FENCELINE_TO_ACCESS_KEY_ID"] = "candidate"
+    assert "set both" in backup.run_backup().stderr
+    backup.environment["FENCELINE_TO_SECRET_ACCESS_KEY"] = "candidate-secret"
+    assert parse_report(backup.run_backup())["lsn"] == 1
