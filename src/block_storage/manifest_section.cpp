@@ -20,6 +20,20 @@ Task<Result<SharedBytes>> derive_section(LocalReader& reader, Extent manifest, K
   co_return SharedBytes(std::move(section));
 }
 
+Task<Result<SharedBytes>> request_section(ObjectCache& cache, Extent manifest, KeyRange bounds,
+                                          RequestOptions options) {
+  LocalReader& reader = cache.get_local_reader();
+  if (!reader.find_extent(manifest) && !reader.has_on_disk(manifest)) {
+    PeerRequest request{PeerRequestKind::kSection, options.request_class};
+    append_sized_bytes(request.body, encode_extent_request(manifest));
+    request.body += encode_section_bounds(bounds);
+    const Placement placement = get_default_placement(manifest);
+    PeerReply reply = co_await cache.get_pool().ask_owner(placement, std::move(request));
+    if (reply) co_return *std::move(reply);
+  }
+  co_return co_await derive_section(reader, manifest, std::move(bounds), options);
+}
+
 }  // namespace
 
 std::string encode_section_bounds(const KeyRange& bounds) {
@@ -57,16 +71,13 @@ Result<Manifest> decode_manifest_section(const ObjectId& manifest, std::string_v
 
 Task<Result<SharedBytes>> fetch_manifest_section(ObjectCache& cache, Extent manifest,
                                                  KeyRange bounds, RequestOptions options) {
-  LocalReader& reader = cache.get_local_reader();
-  if (!reader.find_extent(manifest) && !reader.has_on_disk(manifest)) {
-    PeerRequest request{PeerRequestKind::kSection, options.request_class};
-    append_sized_bytes(request.body, encode_extent_request(manifest));
-    request.body += encode_section_bounds(bounds);
-    const Placement placement = get_default_placement(manifest);
-    PeerReply reply = co_await cache.get_pool().ask_owner(placement, std::move(request));
-    if (reply) co_return *std::move(reply);
-  }
-  co_return co_await derive_section(reader, manifest, std::move(bounds), options);
+  // After an exchange, every lookup of the partition needs a section from one owner. Without this
+  // sharing they arrive faster than it derives them. See journal/zone-loss.md.
+  const Extent key{manifest.object, manifest.offset, 0,
+                   make_derived_piece_id(manifest, encode_section_bounds(bounds)).fingerprint};
+  return cache.get_peer_reads().join_read(
+      key, options,
+      std::bind_front(request_section, std::ref(cache), manifest, std::move(bounds), options));
 }
 
 Task<Result<SharedBytes>> answer_section_request(LocalReader& reader, std::string body,
@@ -91,6 +102,8 @@ Task<Result<std::shared_ptr<const Manifest>>> load_manifest_section(CacheReader 
     const RequestOptions options{RequestClass::kMetadata};
     Task<Result<SharedBytes>> fetching = fetch_manifest_section(*cache, extent, bounds, options);
     CO_ASSIGN_OR_RETURN(encoded, co_await cache.await_read(std::move(fetching)));
+    if (auto cached = cache->get_memory().find_derived<Manifest>(extent, parameter))
+      co_return cached;
   }
   CO_ASSIGN_OR_RETURN(Manifest section,
                       decode_manifest_section(extent.object, encoded->get_view()));

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/asio/post.hpp>
 #include <random>
 
 #include "block_storage/chunk_decoder.h"
@@ -49,6 +50,8 @@ class CountingReader final : public ObjectReader {
     const ObjectKind kind = parse_object_key(key)->kind;
     block_read_count += kind == ObjectKind::kBlock;
     manifest_read_count += kind == ObjectKind::kManifest;
+    // Unlike a real store, `store_` does not suspend its caller.
+    co_await asio::post(co_await asio::this_coro::executor);
     if (kind == ObjectKind::kBlock && fails_block_reads)
       co_return make_error(ErrorCode::kUnavailable, "injected fault");
     co_return co_await store_.read_range(std::move(key), range, options);
@@ -264,6 +267,17 @@ TEST_F(FillerTest, loads_the_owned_range_with_one_request_and_keeps_it_across_a_
   for (const Extent& extent : list_row_groups(1, kLowerKeys))
     run_task(read_row_group_pages(first_->cache, {extent, {}, kBothColumns}, {}, {}));
   EXPECT_EQ(first_->reader.block_read_count + first_->reader.manifest_read_count, 0);
+}
+
+TEST_F(FillerTest, derives_one_section_for_concurrent_readers_of_a_range) {
+  const Extent manifest =
+      table_.partitions.get_view(0).content.list_manifests()[0].object.get_extent();
+  std::vector<Task<Result<SharedBytes>>> reads;
+  for (const KeyRange& bounds : {kLowerKeys, kLowerKeys, kUpperKeys})
+    reads.push_back(fetch_manifest_section(first_->cache, manifest, bounds, {}));
+  const std::vector<SharedBytes> sections = run_task(await_all(std::move(reads), 3));
+  EXPECT_TRUE(sections[0].get_view().data() == sections[1].get_view().data());
+  EXPECT_NE(sections[0].get_view(), sections[2].get_view());
 }
 
 TEST_F(FillerTest, loads_added_and_replaced_partitions_without_a_new_plan) {
