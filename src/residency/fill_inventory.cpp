@@ -158,6 +158,7 @@ void FillInventory::set_source(Entry& entry, FillSource source) {
 }
 
 void FillInventory::add_demands(const Entry& entry) {
+  unlisted_count_ += entry.source.holds_blocks && !entry.block_pieces;
   visit_demands(entry, [&](const PieceId& piece, std::uint64_t size, FillPriority priority) {
     scheduler_.add_demand(piece, compute_allocated_size(size), priority);
     entries_by_piece_[piece].push_back(&entry);
@@ -165,6 +166,7 @@ void FillInventory::add_demands(const Entry& entry) {
 }
 
 void FillInventory::remove_demands(const Entry& entry) {
+  unlisted_count_ -= entry.source.holds_blocks && !entry.block_pieces;
   visit_demands(entry, [&](const PieceId& piece, std::uint64_t, FillPriority priority) {
     scheduler_.remove_demand(piece, priority);
     auto& entries = entries_by_piece_.at(piece);

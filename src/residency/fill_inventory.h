@@ -34,6 +34,8 @@ class FillInventory {
 
   std::optional<Listing> take_listing();
   bool has_listings() const { return !listings_.empty(); }
+  /// Also counts the manifests whose section is not yet stored.
+  bool has_unlisted_blocks() const { return unlisted_count_ > 0; }
   /// `pieces` is the result of `list_block_pieces`. Ignores a manifest that is no longer planned.
   void complete_listing(const Listing& listing, std::vector<ListedPiece> pieces);
 
@@ -85,6 +87,7 @@ class FillInventory {
   absl::flat_hash_map<PieceId, absl::InlinedVector<const Entry*, 1>> entries_by_piece_;
   /// Tables and keys. An element may be outdated.
   std::deque<std::pair<TableId, PieceId>> listings_;
+  std::size_t unlisted_count_ = 0;
   std::uint64_t revision_ = 0;
   bool has_new_progress_ = false;
   bool is_full_ = false;

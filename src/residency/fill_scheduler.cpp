@@ -51,6 +51,7 @@ void FillScheduler::add_stored_piece(const PieceId& id, std::uint64_t size) {
 void FillScheduler::add_demand(const PieceId& id, std::uint64_t size, FillPriority priority) {
   const auto [entry, is_new] = pieces_.try_emplace(id, Piece{id, size});
   entry->second.demands.push_back(priority);
+  if (entry->second.demands.size() == 1) entry->second.demand_tick = tick_;
   if (is_new) return classify_piece(entry->second, false);
   handle_demand_change(entry->second);
 }
@@ -113,7 +114,7 @@ FillActions FillScheduler::take_actions() {
   FillActions actions;
   if (unwritten_pieces_.empty()) write_pause_count_ = 0;
   // A write that fails again after a pause shows a full or failed file system.
-  is_full_ = write_pause_count_ > 1;
+  is_full_ = lacks_space_ = write_pause_count_ > 1;
   const bool is_paused = tick_ < resume_tick_;
   evict_unplanned(is_paused ? 0 : std::min(limits_.retention_size, limits_.capacity), actions);
   const auto& planned = get_queue(State::kPlanned).entries;
@@ -133,6 +134,8 @@ FillActions FillScheduler::take_actions() {
     }
     if (!loading.entries.empty() && loading.size + piece.size > limits_.max_transfer_size) break;
     if (!make_space(piece, actions)) {
+      lacks_space_ =
+          !awaits_unplanned_pieces(piece) && get_missing_size() > get_queue(State::kUnplanned).size;
       is_full_ = loading.entries.empty() && get_queue(State::kUnplanned).entries.empty();
       break;
     }
@@ -146,6 +149,13 @@ FillActions FillScheduler::take_actions() {
 bool FillScheduler::is_stored(const PieceId& id) const {
   const auto entry = pieces_.find(id);
   return entry != pieces_.end() && entry->second.state >= State::kPlanned;
+}
+
+bool FillScheduler::will_load_objects(TransactionId transaction) const {
+  if (!lacks_space_) return missing_counts_.contains(transaction);
+  return std::ranges::any_of(get_queue(State::kLoading).entries, [&](const QueueEntry& entry) {
+    return entry.piece->id.object.transaction == transaction;
+  });
 }
 
 bool FillScheduler::is_unloadable(const PieceId& id) const {
@@ -188,7 +198,7 @@ void FillScheduler::classify_piece(Piece& piece, bool is_stored) {
     enqueue_piece(piece, is_stored ? State::kPlanned : State::kMissing,
                   is_stored ? compute_value_order(best) : compute_load_order(best, piece.size));
   } else if (is_stored) {
-    enqueue_piece(piece, State::kUnplanned, tick_ + kGraceTickCount);
+    enqueue_piece(piece, State::kUnplanned, tick_);
   } else {
     pieces_.erase(PieceId(piece.id));
   }
@@ -216,19 +226,26 @@ void FillScheduler::evict_piece(Piece& piece, FillActions& actions) {
   enqueue_piece(piece, State::kDelayed, tick_ + kGraceTickCount);
 }
 
-void FillScheduler::evict_unplanned(std::uint64_t size_limit, FillActions& actions) {
+void FillScheduler::evict_unplanned(std::uint64_t size_limit, FillActions& actions,
+                                    std::uint64_t grace_tick_count) {
   const auto& unplanned = get_queue(State::kUnplanned).entries;
-  while (get_used_size() > size_limit && !unplanned.empty() && unplanned.begin()->order <= tick_)
+  while (get_used_size() > size_limit && !unplanned.empty() &&
+         unplanned.begin()->order + grace_tick_count <= tick_)
     evict_piece(*unplanned.begin()->piece, actions);
+}
+
+bool FillScheduler::awaits_unplanned_pieces(const Piece& piece) const {
+  const auto& unplanned = get_queue(State::kUnplanned).entries;
+  return !unplanned.empty() && unplanned.begin()->order <= piece.demand_tick;
 }
 
 bool FillScheduler::make_space(const Piece& piece, FillActions& actions) {
   const std::uint64_t size_limit = limits_.capacity - piece.size;
   evict_unplanned(std::min(size_limit, subtract_saturating(limits_.retention_size, piece.size)),
                   actions);
+  if (!limits_.has_unlisted_blocks) evict_unplanned(size_limit, actions, kMinGraceTickCount);
   if (get_used_size() <= size_limit) return true;
-  // The remaining unplanned pieces are in their grace period, and still go before planned ones.
-  if (!get_queue(State::kUnplanned).entries.empty()) return false;
+  if (awaits_unplanned_pieces(piece)) return false;
   const std::uint64_t value_order = compute_value_order(std::ranges::min(piece.demands));
   std::vector<Piece*> victims;
   std::uint64_t excess_size = get_used_size() - size_limit;

@@ -47,6 +47,8 @@ struct FillLimits {
   /// One transfer is allowed whatever its size.
   std::uint64_t max_transfer_size = 64 << 20;
   std::size_t max_transfer_count = 32;
+  /// Whether a manifest that is not yet read may plan an unplanned piece again.
+  bool has_unlisted_blocks = true;
 };
 
 struct FillTransfer {
@@ -76,6 +78,9 @@ class FillScheduler {
   /// A piece that became unplanned is not evicted for this long. A rewritten manifest keeps most of
   /// its blocks, which are planned again only once it has been read.
   static constexpr std::uint64_t kGraceTickCount = 8;
+  /// Replaces it if a planned piece needs the space, and no blocks are unlisted. It covers the
+  /// lookups of replicas that have yet to see the commit or the plan.
+  static constexpr std::uint64_t kMinGraceTickCount = 2;
   /// The delay before a retry doubles from one tick up to this.
   static constexpr std::uint64_t kMaxRetryTickCount = 64;
   static constexpr std::uint64_t kWritePauseTickCount = 40;
@@ -113,9 +118,7 @@ class FillScheduler {
   bool is_full() const { return is_full_; }
   bool is_stored(const PieceId& id) const;
   /// Whether a piece of an object of `transaction` is planned, is not stored, and may still fit.
-  bool will_load_objects(TransactionId transaction) const {
-    return !is_full_ && missing_counts_.contains(transaction);
-  }
+  bool will_load_objects(TransactionId transaction) const;
   /// Whether the planned piece `id` exceeds the capacity, or is missing or corrupt in the store.
   /// It is still retried, but nothing should wait for it.
   bool is_unloadable(const PieceId& id) const;
@@ -133,7 +136,7 @@ class FillScheduler {
     kDelayed,    ///< By the tick of the retry
     kLoading,    ///< By age
     kPlanned,    ///< Stored. By value
-    kUnplanned,  ///< Stored. By the tick at which its grace period ends
+    kUnplanned,  ///< Stored. By the tick at which it became unplanned
   };
   static constexpr std::size_t kStateCount = 5;
 
@@ -160,6 +163,8 @@ class FillScheduler {
     std::uint8_t failed_read_count = 0;
     std::uint32_t failure_count = 0;
     QueueEntry entry;
+    /// When it last became planned.
+    std::uint64_t demand_tick = 0;
   };
 
   Queue& get_queue(State state) { return queues_[std::to_underlying(state)]; }
@@ -172,7 +177,11 @@ class FillScheduler {
   Piece& end_transfer(const PieceId& id);
   void evict_piece(Piece& piece, FillActions& actions);
   /// Evicts unplanned pieces past their grace period while the used size exceeds `size_limit`.
-  void evict_unplanned(std::uint64_t size_limit, FillActions& actions);
+  void evict_unplanned(std::uint64_t size_limit, FillActions& actions,
+                       std::uint64_t grace_tick_count = kGraceTickCount);
+  /// Whether the pieces that `piece` has replaced may still be in their grace period. It does not
+  /// wait for later ones, because continuous writes always leave some.
+  bool awaits_unplanned_pieces(const Piece& piece) const;
   /// Returns whether `piece` fits after the evictions that it justifies.
   bool make_space(const Piece& piece, FillActions& actions);
 
@@ -188,6 +197,8 @@ class FillScheduler {
   absl::flat_hash_set<PieceId> unwritten_pieces_;
   /// Pauses since `unwritten_pieces_` was last empty.
   std::uint64_t write_pause_count_ = 0;
+  /// Like `is_full_`, but also during transfers.
+  bool lacks_space_ = false;
   bool is_full_ = false;
 };
 

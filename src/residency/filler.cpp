@@ -222,7 +222,9 @@ FillLimits Filler::compute_limits() const {
   return {.capacity = capacity,
           .retention_size =
               eviction_tick_count_ > 0 ? 0 : capacity - std::min(capacity, disk_.get_demand_size()),
-          .max_transfer_size = max_transfer_size_};
+          .max_transfer_size = max_transfer_size_,
+          .has_unlisted_blocks = plan_->tables.empty() || is_discovering() ||
+                                 !failed_tables_.empty() || inventory_.has_unlisted_blocks()};
 }
 
 Task<> Filler::run_transfer(FillTransfer transfer, FillSource source) {

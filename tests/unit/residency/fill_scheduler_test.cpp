@@ -105,6 +105,35 @@ TEST_F(FillSchedulerTest, evicts_unplanned_pieces_after_their_grace_period_and_b
   EXPECT_EQ(evicted_, Numbers{1});
 }
 
+TEST_F(FillSchedulerTest, shortens_the_grace_period_once_all_blocks_are_listed) {
+  set_capacity(1);
+  scheduler_.add_stored_piece(make_piece(1), kPieceSize);
+  add_demand(2, make_block_priority(1));
+  advance_ticks(FillScheduler::kMinGraceTickCount);
+  EXPECT_EQ(run_transfers(), Numbers());
+  limits_.has_unlisted_blocks = false;
+  scheduler_.set_limits(limits_);
+  EXPECT_EQ(run_transfers(), Numbers{2});
+}
+
+TEST_F(FillSchedulerTest, waits_one_grace_period_although_writes_keep_replacing_pieces) {
+  set_capacity(2);
+  add_demand(1, make_block_priority(2));
+  for (std::uint32_t tick = 0; tick <= FillScheduler::kGraceTickCount; ++tick) {
+    scheduler_.add_stored_piece(make_piece(100 + tick), 1);
+    scheduler_.add_demand(make_piece(100 + tick), 1, make_block_priority(9));
+  }
+  run_transfers();
+  add_demand(2, make_block_priority(3));
+  add_demand(3, make_block_priority(1));
+  for (std::uint32_t tick = 0; tick <= FillScheduler::kGraceTickCount; ++tick, advance_ticks(1)) {
+    scheduler_.remove_demand(make_piece(100 + tick), make_block_priority(9));
+    const bool is_waiting = tick < FillScheduler::kGraceTickCount;
+    EXPECT_EQ(run_transfers(), is_waiting ? Numbers() : Numbers{2});
+    EXPECT_EQ(scheduler_.will_load_objects(TransactionId()), is_waiting);
+  }
+}
+
 TEST_F(FillSchedulerTest, keeps_unplanned_pieces_only_in_space_that_nothing_else_needs) {
   for (const std::uint32_t number : {1, 2, 3})
     scheduler_.add_stored_piece(make_piece(number), kPieceSize);
