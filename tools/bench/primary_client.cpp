@@ -17,7 +17,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRetryTimeout = 60s;
 constexpr Duration kRetryDelay = 50ms;
-constexpr Duration kConnectTimeout = 5s;
+/// Each attempt starts at a random host, so a short first timeout leaves a frozen one sooner.
+constexpr Duration kConnectTimeoutStep = 1s;
+constexpr Duration kMaxConnectTimeout = 5s;
 constexpr const char* kReplayLsnQuery = "SELECT fenceline_replay_lsn()";
 
 Task<Status> store_rows(Connection& connection, const std::string& script, std::string& rows) {
@@ -59,8 +61,9 @@ Status run_on_connections(const std::string& dsn, std::size_t connection_count,
 
 Task<Status> retry_operation(Connection& connection, std::function<Task<Status>()> start_attempt) {
   Deadline deadline = kNoDeadline;
-  while (true) {
-    Status status = co_await connection.open(make_deadline(kConnectTimeout));
+  for (Duration connect_timeout{};;) {
+    connect_timeout = std::min(connect_timeout + kConnectTimeoutStep, kMaxConnectTimeout);
+    Status status = co_await connection.open(make_deadline(connect_timeout));
     if (status) status = co_await start_attempt();
     if (status || !is_retryable(status.error()) || Clock::now() > deadline) co_return status;
     deadline = std::min(deadline, make_deadline(kRetryTimeout));

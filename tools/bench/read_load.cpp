@@ -32,6 +32,9 @@ struct ReadLoad::ResendState {
   /// Of the query's latest attempt.
   std::uint32_t replica = 0;
   bool has_outcome = false;
+  /// By either of them. The other one is then not sent if it still waits for a connection.
+  bool is_answered = false;
+  Duration duplicate_round_trip{};
   /// Exists once the duplicate is sent.
   std::optional<Event> duplicate_end;
 };
@@ -218,9 +221,15 @@ Task<> ReadLoad::execute_query(Worker& worker, Query query, TimePoint arrival_ti
     state->replica = execution.replica = worker.draw_replica([](std::uint32_t) { return true; });
     if (sample.retry_count == 0) sample.first_replica = execution.replica;
     const Deadline deadline = make_deadline(convert_from_seconds(options_.attempt_timeout_seconds));
-    rows = co_await worker.replicas[execution.replica].execute_statement(statement, deadline,
-                                                                         execution);
+    rows = co_await worker.replicas[execution.replica].execute_statement(
+        statement, deadline, execution, state->is_answered);
+    state->is_answered |= rows.has_value();
     if (rows) break;
+    if (rows.error().code == ErrorCode::kQueryCanceled) {
+      // The healthy replicas' figure needs an estimate of its wait.
+      execution.receive_time += state->duplicate_round_trip;
+      break;
+    }
     if (!is_retryable(rows.error()) || execution.receive_time > retry_deadline) {
       sample.outcome = is_retryable(rows.error()) ? Outcome::kRefused : Outcome::kFailed;
       record_error(sample.outcome, query, rows.error());
@@ -278,12 +287,15 @@ Task<> ReadLoad::execute_duplicate(Worker& worker, std::shared_ptr<ResendState> 
     Execution execution{state->query, worker.draw_replica(is_in_other_zone)};
     const Deadline deadline = make_deadline(convert_from_seconds(options_.attempt_timeout_seconds));
     const Result<std::string> rows = co_await worker.replicas[execution.replica].execute_statement(
-        statement, deadline, execution);
+        statement, deadline, execution, state->is_answered);
     if (rows) {
+      state->is_answered = true;
+      state->duplicate_round_trip = execution.receive_time - execution.send_time;
       sample.resent_wait_ms = convert_to_milliseconds(execution.receive_time - sample.arrival_time);
       checker_.check_answer(execution, *rows);
       break;
     }
+    if (rows.error().code == ErrorCode::kQueryCanceled) break;
     if (!is_retryable(rows.error())) {
       sample.outcome = Outcome::kFailed;
       record_error(sample.outcome, state->query, rows.error());

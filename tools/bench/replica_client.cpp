@@ -42,15 +42,16 @@ Task<Status> ReplicaClient::open_connections(std::uint64_t lsn) {
 }
 
 Task<Result<std::string>> ReplicaClient::execute_statement(const Statement& statement,
-                                                           Deadline deadline,
-                                                           Execution& execution) {
-  if (!busy_tokens_.try_send(boost::system::error_code())) {
-    co_await busy_tokens_.async_send(boost::system::error_code(), asio::use_awaitable);
-  }
+                                                           Deadline deadline, Execution& execution,
+                                                           const bool& is_answered) {
+  const bool is_queued = !busy_tokens_.try_send(boost::system::error_code());
+  if (is_queued) co_await busy_tokens_.async_send(boost::system::error_code(), asio::use_awaitable);
   Result<std::string> rows;
   execution.send_time = Clock::now();
   if (execution.send_time < available_time_) {
     rows = make_error(ErrorCode::kConnectionFailure, "the replica is unavailable");
+  } else if (is_queued && is_answered) {
+    rows = make_error(ErrorCode::kQueryCanceled, "another replica has answered");
   } else if (execution.send_time >= deadline) {
     rows =
         make_error(ErrorCode::kConnectionFailure, "no connection became idle before the timeout");

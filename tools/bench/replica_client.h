@@ -21,9 +21,10 @@ class ReplicaClient {
   Task<Status> open_connections(std::uint64_t lsn);
 
   /// Waits for an idle connection, executes `statement`, and sets the times of `execution`.
-  /// Errors: as for `Connection`.
+  /// Errors: as for `Connection`; kQueryCanceled, without sending it, if `is_answered` became true
+  /// during that wait.
   Task<Result<std::string>> execute_statement(const Statement& statement, Deadline deadline,
-                                              Execution& execution);
+                                              Execution& execution, const bool& is_answered);
 
   /// False for a short time after a connection has failed, and while the replica has queries but
   /// has answered none for `silence_timeout`.
