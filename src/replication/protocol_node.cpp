@@ -178,6 +178,15 @@ void ProtocolNode::handle_heartbeat(SlotIndex next_slot, std::size_t server_coun
   if (next_slot <= log_.get_state().next_slot) heartbeat_time_ = effects_.get_time();
 }
 
+void ProtocolNode::handle_answer(const std::string& address, const proto::PositionAnswer& answer) {
+  const Epoch epoch{answer.epoch()};
+  if (is_caught_up_ && epoch > std::max(last_answer_epoch_, log_.get_state().get_epoch())) {
+    last_answer_epoch_ = epoch;
+    effects_.read_object(kLeaseKey, std::bind_front(&ProtocolNode::follow_lease_holder, this));
+  }
+  staleness_tracker_.handle_answer(address, answer);
+}
+
 void ProtocolNode::follow_lease_holder(const EffectResult& result) {
   if (!result) return;
   const Result<proto::Lease> lease = decode_log_object<proto::Lease>(result->bytes);

@@ -62,6 +62,9 @@ class ProtocolNode final : private LogObserver {
 
   /// `server_count` scales the interval at which a server without a stream reads the store.
   void handle_heartbeat(SlotIndex next_slot, std::size_t server_count);
+  /// An answer from a new epoch makes this server read `lease` at once. Its next poll can be later
+  /// than that primary's first commit.
+  void handle_answer(const std::string& address, const proto::PositionAnswer& answer);
 
   /// Finishes the pending commits, and then releases the lease.
   void step_down() { is_stepping_down_ = term_ != nullptr; }
@@ -100,6 +103,7 @@ class ProtocolNode final : private LogObserver {
   std::optional<LeaseKeeper> lease_;
   std::unique_ptr<Term> term_;
   Epoch last_term_epoch_;
+  Epoch last_answer_epoch_;
   LogPosition checked_position_;
   bool is_caught_up_ = false;
   Status read_status_;

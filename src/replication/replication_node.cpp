@@ -331,7 +331,7 @@ void ReplicationNode::handle_answer(const std::string& address,
   if (!answer.excludes_refill_pause() && (answer.state() == proto::PositionAnswer::LEASE_HOLDER ||
                                           answer.state() == proto::PositionAnswer::DEPARTING))
     has_reached_predecessor_ = true;
-  apply_event([&] { node_->get_staleness_tracker().handle_answer(address, answer); });
+  apply_event([&] { node_->handle_answer(address, answer); });
 }
 
 void ReplicationNode::send_report() {

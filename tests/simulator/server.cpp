@@ -309,7 +309,7 @@ void Server::send_probe(const std::string& address, const proto::PositionProbe& 
 
 void Server::receive_answer(const std::string& address, proto::PositionAnswer answer) {
   behavior_.intercept_answer(answer, get_local_time());
-  get_node().get_staleness_tracker().handle_answer(address, answer);
+  get_node().handle_answer(address, answer);
 }
 
 void Server::publish_objects(const std::vector<StoredObject>& objects,

@@ -173,6 +173,23 @@ class ProtocolNodeTest : public testing::Test, private ProtocolObserver {
   std::uint64_t last_sequence_ = 0;
 };
 
+TEST_F(ProtocolNodeTest, reads_the_lease_before_its_next_poll_once_a_new_primary_answers) {
+  options_.is_candidate = false;
+  start_candidate();
+  node_->handle_heartbeat(0, /*server_count=*/1000);
+  run_for(2s);
+  ASSERT_TRUE(node_->is_caught_up());
+  const std::size_t read_count = store_.get_read_count();
+  proto::PositionAnswer answer;
+  answer.set_state(proto::PositionAnswer::LEASE_HOLDER);
+  answer.set_epoch(1);
+  for (int count = 0; count < 2; ++count) {
+    node_->handle_answer("successor:1", answer);
+    run_for(250ms);
+    EXPECT_EQ(store_.get_read_count(), read_count + 1);
+  }
+}
+
 TEST_F(ProtocolNodeTest, primary_stops_if_its_slot_lands_in_place_of_an_applied_fence) {
   start_primary();
   slot_write_latency_ = {};
