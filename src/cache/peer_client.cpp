@@ -26,6 +26,10 @@ prometheus::Gauge& get_bypassed_gauge() {
   return gauge;
 }
 
+void abandon_requests(auto& pending_replies) {
+  for (const auto& [request_id, reply] : std::exchange(pending_replies, {})) reply.set({});
+}
+
 }  // namespace
 
 PeerClient::~PeerClient() {
@@ -108,6 +112,9 @@ Task<SharedBytes> PeerClient::wait_for_reply(const PendingRequest& request, Dead
     }
     if (!reply && last_reply_time_.load() < silence_start - kProbeDelay) {
       start_bypass();
+      // Each later request would otherwise wait as long for the same finding.
+      const std::scoped_lock lock(mutex_);
+      abandon_requests(foreground_.pending_replies);
       break;
     }
   }
@@ -195,8 +202,7 @@ void PeerClient::handle_close(Connection& connection) {
   const std::scoped_lock lock(mutex_);
   connection.channel = nullptr;
   if (&connection == &foreground_) probe_times_.clear();
-  for (const auto& [request_id, reply] : std::exchange(connection.pending_replies, {}))
-    reply.set({});
+  abandon_requests(connection.pending_replies);
 }
 
 }  // namespace fenceline

@@ -324,6 +324,18 @@ TEST_F(CachePoolTest, bypasses_paused_owner_and_sends_it_no_read_until_it_resume
   EXPECT_LT(nodes_[1]->served_count - served_count, 10);
 }
 
+TEST_F(CachePoolTest, ends_all_lookups_of_an_owner_once_one_finds_it_silent) {
+  start_nodes(2);
+  nodes_[1]->loop.stop();
+  const auto client =
+      std::make_shared<PeerClient>(nodes_[0]->network, nodes_[1]->address, PeerTimeouts());
+  const PeerClient::PendingRequest first = client->start_request({});
+  const PeerClient::PendingRequest second = client->start_request({});
+  EXPECT_FALSE(block_on(nodes_[0]->loop.get_executor(),
+                        PeerClient::finish_request(client, first, kNoDeadline)));
+  EXPECT_TRUE(second.reply.is_set());
+}
+
 TEST_F(CachePoolTest, scan_does_not_bypass_owner_after_one_probe_timeout) {
   start_client_and_owner({.probe_timeout = 300ms, .request_timeout = 60s});
   wait_until([&] { return is_served_by_owner(); });
