@@ -86,3 +86,15 @@ def test_latest_reads_stay_within_the_limit(cluster):
             assert reader.execute("SELECT value FROM cold WHERE key = -1").fetchall() == []
     request_count = count_requests() - initial_count
     assert request_count <= REQUEST_LIMIT * (time.monotonic() - start_time + 1)
+
+
+@pytest.mark.xfail(
+    reason="S01: its store check ignores the limit", raises=AssertionError, strict=False
+)
+def test_returning_candidate_stays_within_the_limit(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0, standbys=1)
+    cluster.send_signal("candidate-2")
+    cluster.store.set_request_limit(REQUEST_LIMIT)
+    cluster.start_node("candidate-2")
+    cluster.store.set_request_limit(0)
+    assert cluster.store.get_statistics()["throttled"] == 0
