@@ -94,10 +94,11 @@ def test_driver_matches_postgres(servers, command):
 @pytest.mark.parametrize(
     "command",
     [
+        [PYTHON, DIRECTORY / "django_client.py"],
         [PYTHON, DIRECTORY / "alembic_client.py"],
         ["node", DIRECTORY / "knex_client.mjs"],
     ],
-    ids=["alembic", "knex"],
+    ids=["django", "alembic", "knex"],
 )
 def test_migration_tool_matches_postgres(start_cluster, tmp_path_factory, monkeypatch, command):
     outputs = []
