@@ -8,7 +8,6 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 |---|---|---|---|
 | L86 | [On a versioned MinIO bucket, each commit makes later commits slower](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` |
 | L87 | [A replica with another endpoint can refuse cached reads in a store outage](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` |
-| M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | partly fixed | `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size`, `test_concurrent_build_of_a_large_partition_stays_within_the_documented_size` |
 | Q124 | [An IN list of one item does not match an equality key](bug-Q124-false-errors-of-in-lists.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
@@ -27,6 +26,7 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | I121 | [Import stored the escapes of COPY's text format unless the delimiter was a tab](bug-I121-copy-text-with-other-delimiter.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names`, `test_refuses_control_sequences_beside_a_value_in_quotes` |
 | L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_a_stop_that_only_the_lease_records` |
 | M93 | [UPDATE ... FROM and DELETE ... USING held all their rows in memory](bug-M93-update-from-holds-all-rows.md) | fixed | `tests/cluster/test_streamed_rows.py::test_joined_update_exceeds_the_budget` |
+| M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_insert_extends_many_indexes_within_the_documented_size`, `test_blocking_build_of_a_large_partition_stays_within_the_documented_size` |
 | N01 | [A late conditional slot write lost an acknowledged commit](bug-N01-late-conditional-write.md) | fixed | `tests/faults/test_commit_replacement.py`, `tests/unit/simulator/replaced_slot_test.cpp` |
 | N02 | [Import loaded deleted rows from a part of a table with a transaction log](bug-N02-part-of-a-table-with-a-log.md) | fixed | `tests/cluster/transfer/test_import_table_formats.py` |
 | N03 | [Import shifted early dates of Spark and Hive](bug-N03-hybrid-calendar.md) | fixed | `tests/unit/transfer/parquet_source_test.cpp` |
@@ -89,6 +89,9 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | V147 | [An advisory lock did not prevent a lost update after an unknown outcome](bug-V147-advisory-lock-and-late-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_late_commit_fails_a_lock_holder` |
 | V148 | [A change with a subquery found no row after a wait](bug-V148-restart-with-subquery.md) | fixed | `tests/cluster/test_row_locks.py::test_subquery_selects_a_row_after_a_wait` |
 | V149 | [A purge left the rows of a table that ATTACH had rewritten](bug-V149-purge-after-rewriting-attach.md) | fixed | `tests/cluster/test_partition_tables.py::test_purge_ends_the_history_of_a_table_that_attach_has_rewritten` |
+| V171 | [A replica crashed when a plan took a partition's blocks from it](bug-V171-fill-crashes-after-plan-change.md) | fixed | `tests/unit/residency/fill_source_test.cpp::lists_no_block_once_it_holds_only_metadata` |
+| V190 | [A cached plan ignored a new partition that hides its table](bug-V190-partition-hides-planned-table.md) | fixed | `tests/cluster/test_partition_tables.py::test_new_partition_in_an_earlier_schema_hides_a_planned_table` |
+| V191 | [An exception through some functions aborted the server](bug-V191-empty-unwind-entries.md) | fixed | the lead's CI check |
 | V51 | [A successor with stalled snapshot writes kept the lease for minutes](bug-V51-stalled-snapshot-keeps-lease.md) | fixed | `tests/faults/test_commit_replacement.py::test_successor_that_cannot_write_a_checkpoint_is_replaced` |
 | V52 | [A stalled truncation blocked commits after a short expiry of the lease](bug-V52-truncation-blocks-commits.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::stalled_truncation_does_not_delay_the_checkpoint_of_a_contested_slot` |
 | V53 | [Throttling by KMS no longer lowered the read rate](bug-V53-kms-throttling-keeps-read-rate.md) | fixed | `tests/unit/object_store/admission_control_test.cpp::reports_throttling_with_status_400` |
