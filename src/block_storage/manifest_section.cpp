@@ -11,27 +11,23 @@ bool overlaps_keys(const KeyRange& bounds, std::string_view first_key, std::stri
   return last_key >= bounds.lower && (!bounds.upper || first_key < *bounds.upper);
 }
 
-Task<Result<SharedBytes>> derive_section(LocalReader& reader, Extent manifest, KeyRange bounds,
-                                         RequestOptions options) {
-  CO_ASSIGN_OR_RETURN(const SharedBytes whole, co_await reader.read_extent(manifest, options));
-  const ObjectReference object{manifest.object, manifest.size, manifest.checksum};
-  CO_ASSIGN_OR_RETURN(std::string section,
-                      encode_manifest_section(object, whole.get_view(), bounds));
-  co_return SharedBytes(std::move(section));
-}
-
 Task<Result<SharedBytes>> request_section(ObjectCache& cache, Extent manifest, KeyRange bounds,
                                           RequestOptions options) {
   LocalReader& reader = cache.get_local_reader();
+  PeerReply blocks;
   if (!reader.find_extent(manifest) && !reader.has_on_disk(manifest)) {
     PeerRequest request{PeerRequestKind::kSection, options.request_class};
     append_sized_bytes(request.body, encode_extent_request(manifest));
     request.body += encode_section_bounds(bounds);
     const Placement placement = get_default_placement(manifest);
-    PeerReply reply = co_await cache.get_pool().ask_owner(placement, std::move(request));
-    if (reply) co_return *std::move(reply);
+    blocks = co_await cache.get_pool().ask_owner(placement, std::move(request));
   }
-  co_return co_await derive_section(reader, manifest, std::move(bounds), options);
+  if (!blocks) blocks = co_await reader.read_extent(manifest, options);
+  CO_ASSIGN_OR_RETURN(const SharedBytes bytes, *std::move(blocks));
+  const ObjectReference object{manifest.object, bytes.size(), compute_checksum(bytes.get_view())};
+  CO_ASSIGN_OR_RETURN(std::string section,
+                      encode_manifest_section(object, bytes.get_view(), bounds));
+  co_return SharedBytes(std::move(section));
 }
 
 }  // namespace
@@ -71,8 +67,7 @@ Result<Manifest> decode_manifest_section(const ObjectId& manifest, std::string_v
 
 Task<Result<SharedBytes>> fetch_manifest_section(ObjectCache& cache, Extent manifest,
                                                  KeyRange bounds, RequestOptions options) {
-  // After an exchange, every lookup of the partition needs a section from one owner. Without this
-  // sharing they arrive faster than it derives them. See journal/zone-loss.md.
+  // After an exchange, every lookup of the partition needs a section from one owner.
   const Extent key{manifest.object, manifest.offset, 0,
                    make_derived_piece_id(manifest, encode_section_bounds(bounds)).fingerprint};
   return cache.get_peer_reads().join_read(
@@ -86,7 +81,14 @@ Task<Result<SharedBytes>> answer_section_request(LocalReader& reader, std::strin
   CO_ASSIGN_OR_RETURN(const Extent manifest, decode_extent_request(request.read_sized_bytes()));
   KeyRange bounds{EncodedKey(request.read_sized_bytes())};
   if (!request.is_at_end()) bounds.upper = EncodedKey(request.read_sized_bytes());
-  co_return co_await derive_section(reader, manifest, std::move(bounds), options);
+  CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await reader.read_extent(manifest, options));
+  const ObjectReference object{manifest.object, manifest.size, manifest.checksum};
+  CO_ASSIGN_OR_RETURN(Manifest whole, decode_manifest(object, bytes.get_view()));
+  std::erase_if(whole.blocks, [&](const ManifestBlock& stored) {
+    return !overlaps_keys(bounds, stored.first_key, stored.last_key);
+  });
+  for (ManifestBlock& stored : whole.blocks) stored.block.indexes.clear();
+  co_return SharedBytes(encode_manifest(whole.blocks, manifest.object.transaction));
 }
 
 Task<Result<std::shared_ptr<const Manifest>>> load_manifest_section(CacheReader cache,

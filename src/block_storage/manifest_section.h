@@ -19,7 +19,8 @@ std::string encode_section_bounds(const KeyRange& bounds);
                                                        std::string_view bytes);
 
 /// Returns the encoded section of `manifest`. Unless this server has the whole manifest, its owner
-/// derives the section, so that only the section crosses the network.
+/// sends the entries of the overlapping blocks. Trimming those takes much longer, and is done here
+/// because all replicas ask that owner at once.
 Task<Result<SharedBytes>> fetch_manifest_section(ObjectCache& cache, Extent manifest,
                                                  KeyRange bounds, RequestOptions options);
 /// The handler of PeerRequestKind::kSection. Asks no peer.

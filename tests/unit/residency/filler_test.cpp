@@ -280,6 +280,17 @@ TEST_F(FillerTest, derives_one_section_for_concurrent_readers_of_a_range) {
   EXPECT_NE(sections[0].get_view(), sections[2].get_view());
 }
 
+TEST_F(FillerTest, derives_the_same_section_from_the_reply_of_an_owner) {
+  start_second_replica();
+  second_->cache.get_pool().set_members(std::array{kFirstMember}, kSecondMember);
+  const Extent manifest =
+      table_.partitions.get_view(0).content.list_manifests()[0].object.get_extent();
+  for (const KeyRange& bounds : {kLowerKeys, kUpperKeys, KeyRange{encode_key_value(kRowCount)}}) {
+    EXPECT_EQ(run_task(fetch_manifest_section(second_->cache, manifest, bounds, {})),
+              run_task(fetch_manifest_section(first_->cache, manifest, bounds, {})));
+  }
+}
+
 TEST_F(FillerTest, loads_added_and_replaced_partitions_without_a_new_plan) {
   set_plan(*first_, {{.owners = {kFirstId}}});
   wait_until_filled(*first_, 1, {});
