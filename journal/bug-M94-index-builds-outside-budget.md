@@ -30,7 +30,7 @@ memory in the budget, list one column's entries at a time, and read nothing whil
 
 **Third fix.** All indexes of one writer share a buffer of an eighth of the budget, and the largest list is written when that is full.
 A block lists only as many columns at a time as fit a quarter of it, and the other blocks wait during the write. The
-two earlier attempts had each made only one of these changes. Both remaining cases now stay within the documented size. With a small
+two earlier attempts had each made only one of these changes. The insert now stays within the documented size. A blocking build of 10,000,000 rows grew by 263 MiB in one run, where 256 are allowed. With a small
 budget and many indexes, a statement writes more and smaller segments, which it merges at its end.
 
 **Cost.** With a budget below 1,280 MiB, `CREATE INDEX` builds fewer than 8 large partitions at once. A write of over about

@@ -8,12 +8,13 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 |---|---|---|---|
 | L86 | [On a versioned MinIO bucket, each commit makes later commits slower](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` |
 | L87 | [A replica with another endpoint can refuse cached reads in a store outage](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` |
+| M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | partly fixed | `tests/faults/test_resident_size.py::test_insert_extends_many_indexes_within_the_documented_size`, `test_blocking_build_of_a_large_partition_stays_within_the_documented_size` |
 | Q124 | [An IN list of one item does not match an equality key](bug-Q124-false-errors-of-in-lists.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
 | Q96 | [A guard that calls a function runs after the condition that it guards](bug-Q96-guard-that-calls-a-function.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
 | Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | open | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
-| S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` |
+| S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_request_quota.py::test_returning_candidate_stays_within_the_limit` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
 | V05 | [EXISTS does not end a recursion that it reads through a query with two references](bug-V05-recursion-through-named-query.md) | open | `tests/cluster/test_refused_forms.py::test_exists_ends_a_recursion_through_another_named_query` |
 | V132 | [The purge of a detached partition left its keys in the former parent](bug-V132-purge-leaves-merged-entries.md) | partly fixed | `tests/cluster/test_merged_index.py::test_purge_of_a_detached_partition_leaves_no_merged_entry` |
@@ -26,7 +27,6 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | I121 | [Import stored the escapes of COPY's text format unless the delimiter was a tab](bug-I121-copy-text-with-other-delimiter.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names`, `test_refuses_control_sequences_beside_a_value_in_quotes` |
 | L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_a_stop_that_only_the_lease_records` |
 | M93 | [UPDATE ... FROM and DELETE ... USING held all their rows in memory](bug-M93-update-from-holds-all-rows.md) | fixed | `tests/cluster/test_streamed_rows.py::test_joined_update_exceeds_the_budget` |
-| M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_insert_extends_many_indexes_within_the_documented_size`, `test_blocking_build_of_a_large_partition_stays_within_the_documented_size` |
 | N01 | [A late conditional slot write lost an acknowledged commit](bug-N01-late-conditional-write.md) | fixed | `tests/faults/test_commit_replacement.py`, `tests/unit/simulator/replaced_slot_test.cpp` |
 | N02 | [Import loaded deleted rows from a part of a table with a transaction log](bug-N02-part-of-a-table-with-a-log.md) | fixed | `tests/cluster/transfer/test_import_table_formats.py` |
 | N03 | [Import shifted early dates of Spark and Hive](bug-N03-hybrid-calendar.md) | fixed | `tests/unit/transfer/parquet_source_test.cpp` |

@@ -8,7 +8,7 @@
 namespace fenceline {
 namespace {
 
-constexpr std::size_t kGenerationSize = 1 << 20;
+constexpr std::size_t kGenerationSize = 90'000 * sizeof(DataType);
 
 std::size_t hash_columns(std::span<const ResultColumn> columns) {
   std::size_t hash = 0;

@@ -38,7 +38,7 @@ struct StatementDescription {
 
 /// The descriptions that one connection has received. They outlive their statements, because
 /// drivers apply them to a later Parse of the same text. Keeps at least the most recently used
-/// 1 MiB, which is several thousand texts.
+/// 45,000 parameters, which is several thousand texts.
 class StatementDescriptions {
  public:
   explicit StatementDescriptions(std::shared_ptr<MemoryAccount> account) {

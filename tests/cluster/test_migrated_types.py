@@ -88,7 +88,7 @@ def test_description_in_use_outlasts_many_others(client, migrator):
     placeholders = ", ".join(f"${number}" for number in range(1, 2001))
     for index in range(200):
         describe_statement(client, f"SELECT {index} IN ({placeholders})".encode())
-        # Each of these descriptions takes 48 KB of the 1 MiB.
+        # Each of these descriptions takes 2,000 of the 45,000 parameters that are kept.
         if index % 15 == 0:
             client.pgconn.exec_params(INSERT, [TIME], [DATE_OID])
     migrator.execute(f"TRUNCATE payments; {MIGRATION}")
