@@ -1,6 +1,6 @@
 # M94: Index builds exceeded the documented memory
 
-- State: fixed
+- State: partly fixed
 - Test: `tests/faults/test_resident_size.py::test_index_build_stays_within_the_documented_size`, `test_delete_rebuilds_many_indexes_within_the_documented_size`, `test_concurrent_build_of_a_large_partition_stays_within_the_documented_size`, `test_insert_extends_many_indexes_within_the_documented_size`, `test_blocking_build_of_a_large_partition_stays_within_the_documented_size`
 - Change: An exchange of unindexed rows builds only as many indexes at once as fit half of `--query-memory`.
 
