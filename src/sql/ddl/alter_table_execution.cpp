@@ -6,6 +6,7 @@
 #include "schema/key_encoding.h"
 #include "sql/ddl/ddl_execution.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/ddl/type_uses.h"
 #include "sql/query/privileges.h"
 #include "sql/query/user_types.h"
 
@@ -162,8 +163,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   if (action.expression.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(std::tie(column->default_expression, std::ignore),
                       co_await evaluate_default(environment, action.expression, column->type));
-  if (column->default_expression.empty() && !get_domain_default(*column).empty())
-    column->default_expression = "NULL";
+  mark_own_default(*column);
   co_return Status();
 }
 

@@ -130,6 +130,7 @@ Task<Status> convert_default(Environment& environment, const ColumnDefinition& f
   }
   CO_ASSIGN_OR_RETURN(std::tie(column.default_expression, std::ignore),
                       co_await evaluate_default(environment, expression, column.type));
+  mark_own_default(column);
   co_return Status();
 }
 

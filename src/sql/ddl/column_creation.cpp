@@ -49,8 +49,11 @@ Task<Result<ColumnDefinition>> make_column(Environment& environment,
     CO_ASSIGN_OR_RETURN(std::tie(column.default_expression, column.initial_value),
                         co_await evaluate_default(environment, expression, column.type));
   }
-  if (column.default_expression.empty() && !get_domain_default(column).empty())
-    column.default_expression = "NULL";
+  if (specification.default_expressions.empty()) {
+    column.default_expression = expression;
+  } else {
+    mark_own_default(column);
+  }
   co_return column;
 }
 

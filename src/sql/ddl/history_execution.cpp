@@ -63,6 +63,7 @@ Task<Status> restore_as_new_table(Environment& environment, const RestoreTable& 
   CO_RETURN_IF_ERROR(co_await editor->restore_table(restored, lsn));
   if (statement.partition_name)
     CO_RETURN_IF_ERROR(co_await editor->restore_partition(past, lsn, *statement.partition_name));
+  CO_RETURN_IF_ERROR(co_await update_restored_types(environment, *editor, statement.as_of));
   for (const ForeignKeyDefinition& key : past.version->definition->foreign_keys) {
     environment.notices.push_back(
         {.message = fmt::format("foreign key \"{}\" is not restored", key.name)});
@@ -108,10 +109,11 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
                                : editor.restore_table(past, lsn);
     CO_RETURN_IF_ERROR(co_await std::move(restore));
     CO_RETURN_IF_ERROR(co_await restore_partition_tables(environment, statement, editor, past));
-    CO_RETURN_IF_ERROR(co_await update_column_types(environment, editor));
-    if (!statement.partition_name)
+    if (!statement.partition_name) {
+      CO_RETURN_IF_ERROR(co_await update_restored_types(environment, editor, statement.as_of));
       CO_RETURN_IF_ERROR(
           co_await restore_owned_sequences(environment, editor, past, past_snapshot));
+    }
     CO_RETURN_IF_ERROR(
         co_await check_restored_view_columns(context, *table, editor.get_definition()));
     editor.finish();

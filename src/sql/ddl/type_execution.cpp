@@ -4,6 +4,7 @@
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/ddl/type_uses.h"
 #include "sql/dialect/check_constraints.h"
+#include "sql/query/sequence_access.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -118,6 +119,11 @@ Task<Status> execute(Environment& environment, const CreateDomain& statement) {
   if (!is_column_type(column.type))
     co_return make_error(ErrorCode::kFeatureNotSupported, "a domain cannot have type {}",
                          column.type);
+  // It would not follow a renamed or dropped sequence.
+  if (!list_sequence_names(column.default_expression).empty())
+    co_return make_error(
+        ErrorCode::kFeatureNotSupported,
+        "a sequence in the default of a domain is not supported; give each column that default");
   column.initial_value = Null();
   UserType domain{.base = std::move(column)};
   for (const Constraint& constraint : base.constraints) {

@@ -1,6 +1,7 @@
 #include "sql/ddl/type_uses.h"
 
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/query/table_locking.h"
 #include "sql/query/user_types.h"
@@ -76,6 +77,15 @@ Task<Status> drop_table_uses(Environment& environment, TableEditor& table, const
   co_return Status();
 }
 
+std::vector<std::string*> list_expressions(TableDefinition& table) {
+  std::vector<std::string*> expressions;
+  for (ColumnDefinition& column : table.columns)
+    expressions.insert(expressions.end(),
+                       {&column.default_expression, &column.generation_expression});
+  for (CheckDefinition& check : table.checks) expressions.push_back(&check.expression);
+  return expressions;
+}
+
 }  // namespace
 
 Task<Result<std::optional<TableState>>> lock_owned_type(Environment& environment,
@@ -109,6 +119,40 @@ Task<Status> update_column_types(Environment& environment, TableEditor& table) {
     }
   }
   co_return Status();
+}
+
+Task<Status> update_restored_types(Environment& environment, TableEditor& table,
+                                   const std::string& as_of) {
+  TableDefinition former = table.get_definition();
+  std::map<QualifiedName, QualifiedName> new_names;
+  for (const std::string* expression : list_expressions(former))
+    replace_type_names(*expression,
+                       [&](const QualifiedName& name) { return new_names[name] = name; });
+  for (auto& [name, new_name] : new_names) {
+    const TableEntry* entry = find_table(environment.context, {name.schema, name.name, as_of});
+    if (entry == nullptr) continue;
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(environment.context, *entry));
+    if (version->definition->user_type == nullptr) continue;
+    CO_ASSIGN_OR_RETURN(
+        const UserType* const current,
+        co_await lock_current_version(environment, *version->definition->user_type));
+    new_name = current->name;
+  }
+  CO_RETURN_IF_ERROR(co_await update_column_types(environment, table));
+  // All names change at once, because one type may have taken that of another.
+  for (const auto& [source, target] :
+       std::views::zip(list_expressions(former), list_expressions(table.edit_definition())))
+    *target =
+        replace_type_names(*source, [&](const QualifiedName& name) { return new_names.at(name); });
+  co_return Status();
+}
+
+void mark_own_default(ColumnDefinition& column) {
+  const std::string inherited_expression = get_domain_default(column);
+  std::string& expression = column.default_expression;
+  if (inherited_expression.empty()) return;
+  if (expression.empty()) expression = "NULL";
+  if (expression == inherited_expression) expression = "(" + expression + ")";
 }
 
 Task<Status> replace_type_uses(Environment& environment, const UserType& old_type,

@@ -20,6 +20,15 @@ Task<Result<ColumnDefinition>> lock_column_type(Environment& environment, const 
 /// Errors: kUndefinedObject.
 Task<Status> update_column_types(Environment& environment, TableEditor& table);
 
+/// As `update_column_types`, for a definition from the position `as_of`, and also for the types
+/// that its expressions name.
+Task<Status> update_restored_types(Environment& environment, TableEditor& table,
+                                   const std::string& as_of);
+
+/// Makes the text of the normalized default of `column` differ from that of its domain's default,
+/// which counts as inherited.
+void mark_own_default(ColumnDefinition& column);
+
 /// Replaces the locked `old_type` in its own relation and in all others.
 Task<Status> replace_type_uses(Environment& environment, const UserType& old_type,
                                const UserType& new_type);

@@ -7,6 +7,7 @@
 #include "sql/query/name_resolution.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/token_cursor.h"
+#include "sql/query/user_types.h"
 #include "sql/query/view_query.h"
 
 namespace fenceline {
@@ -97,12 +98,22 @@ void skip_alias(TokenCursor& cursor) {
   while (!cursor.accept(")")) ++cursor.position;
 }
 
+/// Shortens each `schema.table.column`, because a renamed table keeps its name only as an alias.
+void remove_column_schemas(TextEditor& editor) {
+  const std::span<const Token> tokens = editor.get_tokens();
+  for (std::size_t index = 0; index + 3 < tokens.size(); ++index) {
+    if (tokens[index + 1].is_symbol(".") && tokens[index + 3].is_symbol("."))
+      editor.replace_tokens(&tokens[index], &tokens[index + 2], "");
+  }
+}
+
 ViewSource make_source(const RecordedNames& names, const RecordedNames::Table& table) {
   const TableDefinition& definition = *table.relation->table->definition;
   ViewSource source{table.relation->table->id, table.alias.empty() ? table.name : table.alias};
   for (std::uint32_t index = 0; index < definition.columns.size(); ++index) {
     const ColumnDefinition& column = definition.columns[index];
     source.columns.push_back({column.id, table.column_names[index], column.type});
+    source.columns.back().domain = column.domain;
     if (names.read_columns.contains({table.from->source, index}))
       source.read_columns.push_back(column.id);
   }
@@ -116,6 +127,8 @@ Result<ViewDefinition> make_view(const StatementContext& context, const BoundSta
                                  std::vector<SourceRelation>& relations) {
   ViewDefinition view;
   TextEditor editor(statement.text);
+  // The replacement of a star or a table supersedes this one.
+  remove_column_schemas(editor);
   for (const auto& [position, columns] : statement.names->stars) {
     TokenCursor cursor = editor.make_cursor(position);
     const Token* const first = cursor.position;
@@ -161,7 +174,31 @@ bool have_equal_queries(const BoundStatement& left, const BoundStatement& right)
                             {.kind = BoundKind::kExists, .subquery = right.query});
 }
 
+const UserType* find_column_domain(const dialect::BoundFrom& item, dialect::Bound column) {
+  if (item.kind == dialect::BoundFromKind::kJoin) {
+    const UserType* domain = find_column_domain(*item.left, column);
+    return domain != nullptr ? domain : find_column_domain(*item.right, column);
+  }
+  if (item.source != column->source) return nullptr;
+  if (item.relation != nullptr && item.relation->table)
+    return item.relation->table->definition->columns[column->index].domain;
+  const dialect::BoundQuery* query =
+      item.common_table != nullptr ? item.common_table->query : item.subquery;
+  return query != nullptr ? find_output_domain(*query, column->index) : nullptr;
+}
+
 }  // namespace
+
+const UserType* find_output_domain(const dialect::BoundQuery& query, std::size_t index) {
+  dialect::Bound value = query.outputs[index].expression;
+  if (value->cast_context == dialect::CastContext::kExplicit) return nullptr;
+  if (value->kind == dialect::BoundKind::kGroupKey) value = value->arguments[0];
+  if (value->kind != dialect::BoundKind::kColumn) return nullptr;
+  for (const dialect::BoundFrom* item : query.from) {
+    if (const UserType* domain = find_column_domain(*item, value)) return domain;
+  }
+  return nullptr;
+}
 
 Task<Result<TableDefinition>> define_view(StatementContext context, std::string query) {
   CO_ASSIGN_OR_RETURN(query, expand_table_commands(query));
@@ -177,10 +214,12 @@ Task<Result<TableDefinition>> define_view(StatementContext context, std::string 
   std::vector<SourceRelation> relations;
   CO_ASSIGN_OR_RETURN(definition.view, make_view(context, *statement, relations));
   const auto expanded = co_await bind_text(context, format_view_query(*definition.view, relations));
-  if (!expanded && expanded.error().code != ErrorCode::kAmbiguousColumn)
+  if (!expanded && expanded.error().code != ErrorCode::kAmbiguousColumn &&
+      expanded.error().code != ErrorCode::kUndefinedColumn)
     co_return std::unexpected(expanded.error());
   if (!expanded || !have_equal_queries(*statement, **expanded))
-    co_return make_unsupported_error("a * for columns without unique names");
+    co_return make_unsupported_error(
+        "a * for columns without unique names, or a schema that distinguishes tables of one name,");
 
   for (const ResultColumn& column : statement->get_result_columns()) {
     definition.view->output_names.push_back(column.name);
@@ -188,6 +227,9 @@ Task<Result<TableDefinition>> define_view(StatementContext context, std::string 
         {std::exchange(definition.next_column_id, definition.next_column_id.get_next()),
          column.name,
          apply_type_modifier(dialect::get_base_type(column.type), column.type_modifier)});
+    ColumnDefinition& output = definition.columns.back();
+    output.domain = find_output_domain(*statement->query, definition.columns.size() - 1);
+    output.default_expression = get_domain_default(output);
   }
   co_return definition;
 }

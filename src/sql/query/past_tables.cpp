@@ -1,10 +1,14 @@
 #include "sql/query/past_tables.h"
 
 #include "history/access_rules.h"
+#include "sql/query/privileges.h"
 #include "transaction/transaction.h"
 
 namespace fenceline {
 namespace {
+
+/// The only grant of a replaced view. No stored grant is without privileges.
+constexpr Grant kReplacedViewGrant{kPublicUserId, 0};
 
 /// Returns null for a dropped table.
 Task<Result<std::shared_ptr<const TableVersion>>> load_newest_version(
@@ -17,6 +21,10 @@ Task<Result<std::shared_ptr<const TableVersion>>> load_newest_version(
 }
 
 }  // namespace
+
+bool is_replaced_view(const TableDefinition& definition) {
+  return definition.grants.size() == 1 && definition.grants[0] == kReplacedViewGrant;
+}
 
 const CatalogSnapshot* PastTables::find_snapshot(const TableName& name) const {
   const auto snapshot = snapshots_.find(name.as_of);
@@ -52,7 +60,8 @@ Task<Result<std::shared_ptr<const TableVersion>>> PastTables::load_version(
   TableDefinition definition = *stored->definition;
   copy_access_rules(newest ? *newest->definition : TableDefinition(), definition);
   // A grant on a view covers only what its present query shows.
-  if (newest && newest->definition->view != definition.view) definition.grants.clear();
+  if (newest && newest->definition->view != definition.view)
+    definition.grants = {kReplacedViewGrant};
   const auto version = std::make_shared<TableVersion>(*stored);
   version->definition = std::make_shared<TableDefinition>(std::move(definition));
   const std::scoped_lock lock(mutex_);

@@ -9,6 +9,9 @@
 
 namespace fenceline {
 
+/// Whether `definition` is a past version of a view that has another query today.
+bool is_replaced_view(const TableDefinition& definition);
+
 /// The former positions that one execution of a statement reads. Thread-safe.
 ///
 /// Invariant: a former version reaches a statement only with the owner and the grants that its

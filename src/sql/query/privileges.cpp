@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/query/past_tables.h"
 #include "sql/query/system_definition.h"
 
 namespace fenceline {
@@ -75,7 +76,8 @@ Status check_privileges(const SessionAuthorization& user, const TableDependency&
   const auto check = [&](const SessionAuthorization& role) {
     return check_privileges(role, *table.definition, table.name.name, table.privileges);
   };
-  return table.view_owner ? check(assume_role(user, *table.view_owner)) : check(user);
+  if (!table.view_owner || is_replaced_view(*table.definition)) return check(user);
+  return check(assume_role(user, *table.view_owner));
 }
 
 }  // namespace fenceline

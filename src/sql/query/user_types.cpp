@@ -47,9 +47,9 @@ Result<ColumnDefinition> apply_user_type(const TypeSyntax& syntax, const UserTyp
   return ColumnDefinition{.type = type.base->type, .domain = &type};
 }
 
-std::string replace_type_name(std::string_view expression, const QualifiedName& old_name,
-                              const QualifiedName& new_name) {
-  if (old_name == new_name || !expression.contains('.')) return std::string(expression);
+std::string replace_type_names(std::string_view expression,
+                               absl::FunctionRef<QualifiedName(const QualifiedName&)> rename) {
+  if (!expression.contains('.')) return std::string(expression);
   const std::vector<Token> tokens = read_tokens(expression).value_or(std::vector<Token>());
   std::string text;
   const char* copied_end = expression.begin();
@@ -57,16 +57,26 @@ std::string replace_type_name(std::string_view expression, const QualifiedName& 
     const Token* first = cursor.position;
     const bool is_in_cast =
         first != tokens.data() && (first[-1].is_symbol("::") || first[-1].is_keyword("as"));
-    if (cursor.consume_label() == old_name.schema && cursor.accept(".") &&
-        cursor.consume_label() == old_name.name &&
-        (is_in_cast || cursor.peek().kind == TokenKind::kString)) {
-      text.append(copied_end, first->text.begin()).append(quote_qualified_name(new_name));
-      copied_end = cursor.position[-1].text.end();
-    } else {
+    const auto schema = cursor.consume_label();
+    const bool is_qualified = schema && cursor.accept(".");
+    const auto name = cursor.consume_label();
+    if (!is_qualified || !name || (!is_in_cast && cursor.peek().kind != TokenKind::kString)) {
       cursor.position = first + 1;
+      continue;
     }
+    const QualifiedName old_name{*schema, *name};
+    const QualifiedName new_name = rename(old_name);
+    if (new_name == old_name) continue;
+    text.append(copied_end, first->text.begin()).append(quote_qualified_name(new_name));
+    copied_end = cursor.position[-1].text.end();
   }
   return text.append(copied_end, expression.end());
+}
+
+std::string replace_type_name(std::string_view expression, const QualifiedName& old_name,
+                              const QualifiedName& new_name) {
+  return replace_type_names(
+      expression, [&](const QualifiedName& name) { return name == old_name ? new_name : name; });
 }
 
 void replace_user_type(TableDefinition& definition, const UserType& old_type,

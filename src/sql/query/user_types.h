@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "schema/table_definition.h"
 #include "sql/query/type_syntax.h"
 
@@ -17,6 +19,9 @@ inline std::string get_domain_default(const ColumnDefinition& column) {
   return column.domain != nullptr ? column.domain->base->default_expression : "";
 }
 
+/// Returns the stored `expression` with the result of `rename` for each type that has a schema.
+std::string replace_type_names(std::string_view expression,
+                               absl::FunctionRef<QualifiedName(const QualifiedName&)> rename);
 /// Returns the stored `expression` with `new_name` for each type `old_name`.
 std::string replace_type_name(std::string_view expression, const QualifiedName& old_name,
                               const QualifiedName& new_name);

@@ -32,6 +32,13 @@ ScopeTable* apply_alias(ScopeTable* table, const FromItem& item, std::string_vie
   return table;
 }
 
+void allow_schema_qualifier(ScopeTable& table, const Relation& relation, const FromItem& item) {
+  // The alias of checked rows is the name of their table.
+  const bool has_checked_rows = !relation.table && relation.view_name == nullptr;
+  if (item.alias.empty() || has_checked_rows) table.unaliased_relation = &relation;
+  if (!has_checked_rows) table.schema = item.schema;
+}
+
 /// Gives `from`, which yields `columns`, a source and the names of `item`.
 BoundItem define_item(Binder& binder, BoundFrom from, std::span<const BoundOutput> columns,
                       const FromItem& item, std::string_view default_name) {
@@ -86,6 +93,7 @@ BoundItem bind_relation(const FromItem& item, Binder& binder) {
                           .relation = relation->table ? relation : nullptr,
                           .subquery = query},
                          query->get_columns(), item, item.name);
+    allow_schema_qualifier(*result.tables[0], *relation, item);
   }
   if (binder.names != nullptr)
     binder.names->record_table(item, *result.from, *relation, *result.tables[0]);
@@ -325,9 +333,9 @@ ScopeTable* make_table(Binder& binder, SourceId source, const Relation& relation
         binder.create_column(source, index, column.type, get_type_modifier(column.type)),
         column.is_in_primary_key};
   };
-  const ScopeTable table{
-      .columns = binder.scratch.generate_array(relation.columns.size(), make_column),
-      .relation = &relation};
+  ScopeTable table{.columns = binder.scratch.generate_array(relation.columns.size(), make_column),
+                   .relation = &relation};
+  allow_schema_qualifier(table, relation, item);
   return apply_alias(binder.scratch.create_object(table), item, item.name);
 }
 

@@ -56,6 +56,35 @@ const ScopeColumn* find_column(Scope& scope, const Expression& reference) {
                  "missing FROM-clause entry for table \"{}\"", reference.qualifier);
 }
 
+bool is_same_relation(const Relation& left, const Relation& right) {
+  if (left.table && right.table) return left.table->id == right.table->id;
+  return left.view_name == right.view_name;
+}
+
+/// Returns the level at which the search for the table of `reference` starts. For
+/// `schema.table.column`, that skips the levels in which `table` denotes anything else.
+Scope* find_first_scope(Scope* innermost, const Expression& reference) {
+  if (reference.arguments.empty()) return innermost;
+  std::vector<std::pair<Scope*, const ScopeTable*>> candidates;
+  const Relation* qualified_relation = nullptr;
+  for (Scope* scope = innermost; scope != nullptr; scope = scope->parent) {
+    for (const ScopeTable* table : scope->tables) {
+      if (table->unaliased_relation == nullptr || table->name != reference.qualifier) continue;
+      candidates.emplace_back(scope, table);
+      if (table->schema == reference.arguments[0].text)
+        qualified_relation = table->unaliased_relation;
+    }
+  }
+  // The candidates without a schema are all one relation.
+  for (const auto& [scope, table] : candidates) {
+    if (qualified_relation != nullptr
+            ? is_same_relation(*qualified_relation, *table->unaliased_relation)
+            : table->schema.empty())
+      return scope;
+  }
+  throw_missing_table(reference);
+}
+
 /// Returns `column` after the grouping of `owner`, or null. The key `column::text` also determines
 /// a varchar column, which operators and functions cast to text implicitly.
 Bound find_grouped_column(Scope& owner, Bound column) {
@@ -110,7 +139,7 @@ std::string_view format_as(Clause clause) {
 }
 
 Bound Scope::resolve_column(const Expression& reference) {
-  for (Scope* scope = this; scope != nullptr; scope = scope->parent) {
+  for (Scope* scope = find_first_scope(this, reference); scope != nullptr; scope = scope->parent) {
     if (const ScopeColumn* column = find_column(*scope, reference))
       return use_column(*scope, *column, reference.position);
   }
@@ -130,7 +159,7 @@ Bound Scope::resolve_whole_row(const Expression& reference) {
     if (scope->has_column(reference.text)) return nullptr;
   }
   const std::string_view name = is_name ? reference.text : reference.qualifier;
-  for (Scope* scope = this; scope != nullptr; scope = scope->parent) {
+  for (Scope* scope = find_first_scope(this, reference); scope != nullptr; scope = scope->parent) {
     const auto* table = std::ranges::find(scope->tables, name, &ScopeTable::name);
     if (table == scope->tables.end()) continue;
     if ((*table)->is_scalar) return nullptr;
@@ -149,7 +178,7 @@ bool Scope::has_column(std::string_view name) const {
 
 std::pair<std::vector<ScopeColumn>, Scope*> Scope::expand_star(const Expression& star) {
   const auto is_named = [&](const ScopeTable* table) { return is_searched(table, star.qualifier); };
-  Scope* scope = this;
+  Scope* scope = find_first_scope(this, star);
   while (std::ranges::none_of(scope->tables, is_named)) {
     if (star.qualifier.empty()) {
       throw_error_at(star.position, ErrorCode::kSyntaxError,

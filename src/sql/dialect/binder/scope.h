@@ -34,6 +34,10 @@ struct ScopeTable {
   bool is_scalar = false;
   /// May be null. A whole row has the names of its columns, despite column aliases.
   const Relation* relation = nullptr;
+  /// Null unless `schema.name` can refer to this item.
+  const Relation* unaliased_relation = nullptr;
+  /// As the FROM item has it, so it may be empty.
+  std::string_view schema;
 };
 using ScopeTables = absl::InlinedVector<ScopeTable*, 4>;
 

@@ -10,9 +10,11 @@ namespace fenceline::dialect {
 ColumnDefinition resolve_cast_type(Binder& binder, const TypeSyntax& syntax) {
   if (!binder.context.resolve_user_type || !names_user_type(syntax))
     return {.type = get_or_throw(resolve_type(syntax))};
+  TableName name{syntax.schema, syntax.name};
+  if (!binder.open_views.empty()) name.as_of = binder.open_views.back()->table->name.as_of;
   const TypeReference& reference = binder.statement.user_types.emplace_back(
-      get_or_throw(binder.context.resolve_user_type({syntax.schema, syntax.name})),
-      syntax.name_offset, binder.open_views.empty() ? syntax.name_size : 0);
+      get_or_throw(binder.context.resolve_user_type(std::move(name))), syntax.name_offset,
+      binder.open_views.empty() ? syntax.name_size : 0);
   return get_or_throw(apply_user_type(syntax, *reference.relation.definition->user_type));
 }
 

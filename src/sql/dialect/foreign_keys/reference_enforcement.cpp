@@ -2,12 +2,16 @@
 
 #include <fmt/ranges.h>
 
+#include <map>
+#include <set>
+
 #include "sql/dialect/check_constraints.h"
 #include "sql/dialect/foreign_keys/reference_check.h"
 #include "sql/query/authorization.h"
 #include "sql/query/lexer.h"
 #include "sql/query/table_locking.h"
 #include "transaction/row_search.h"
+#include "transaction/unique_check.h"
 
 namespace fenceline {
 namespace {
@@ -42,6 +46,12 @@ std::string format_action(const ReferenceEvent& event, const TableState& table) 
       kCheckedRowsName, fmt::join(conditions, " AND "), fmt::join(assignments, ", "));
 }
 
+/// In a cascaded update, a second statement could take the new key of one row for the old key of
+/// another.
+std::size_t count_action_inputs(const ReferenceEvent& event) {
+  return event.cascades_update() ? 1 : event.keys.get_chunk_count();
+}
+
 /// Returns the input of `format_action`: one chunk of the keys, or all `key_changes`.
 Task<Result<CheckedRows>> read_action_input(Transaction& transaction, const ReferenceEvent& event,
                                             std::size_t chunk_index) {
@@ -62,6 +72,52 @@ Task<Result<CheckedRows>> read_action_input(Transaction& transaction, const Refe
   rows.reserve(keys.size());
   for (const EncodedKey& key : keys) rows.push_back(decode_unique_key(key, *referenced, columns));
   co_return CheckedRows{input, nullptr, make_row_batch(types, rows)};
+}
+
+/// The action of `event` finds rows by their old values. It fails if `cascade`, which has run
+/// before it, has assigned one of those values to the same columns of other rows.
+Task<Status> check_action_order(Transaction& transaction, const ReferenceEvent& cascade,
+                                const ReferenceEvent& event) {
+  const std::vector<ColumnId>& columns = cascade.foreign_key.columns;
+  // Those of the columns that both keys have, in the results of `read_action_input`.
+  std::vector<std::size_t> searched_indexes;
+  std::vector<std::size_t> old_indexes;
+  std::vector<std::size_t> new_indexes;
+  for (const auto& [index, id] : std::views::enumerate(event.foreign_key.columns)) {
+    if (!std::ranges::contains(columns, id)) continue;
+    searched_indexes.push_back(index);
+    old_indexes.push_back(std::ranges::find(columns, id) - columns.begin());
+    new_indexes.push_back(old_indexes.back() + columns.size());
+  }
+  if (searched_indexes.empty()) co_return Status();
+  const WriterServices services = transaction.get_writer_services();
+  const RowBatch changes = make_row_batch(cascade.key_changes);
+  for (std::size_t index = 0; index < count_action_inputs(event); ++index) {
+    CO_ASSIGN_OR_RETURN(const CheckedRows input,
+                        co_await read_action_input(transaction, event, index));
+    const auto reuses_value = [&] {
+      std::set<EncodedKey> searched_values;
+      EncodedKey value;
+      EncodedKey old_value;
+      for (std::size_t row = 0; row < input.new_rows.row_count; ++row) {
+        if (encode_unique_key(value, input.new_rows, searched_indexes, row))
+          searched_values.insert(value);
+      }
+      return std::ranges::any_of(std::views::iota(0UZ, changes.row_count), [&](std::size_t row) {
+        return encode_unique_key(value, changes, new_indexes, row) &&
+               encode_unique_key(old_value, changes, old_indexes, row) && value != old_value &&
+               searched_values.contains(value);
+      });
+    };
+    const bool is_ambiguous = co_await services.compute(
+        (changes.row_count + input.new_rows.row_count) * kKeyOverheadSize, reuses_value);
+    if (!is_ambiguous) continue;
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "cannot give a row the former key of another, because the actions of "
+                         "foreign keys \"{}\" and \"{}\" share a column; use several statements",
+                         cascade.foreign_key.name, event.foreign_key.name);
+  }
+  co_return Status();
 }
 
 Task<Status> run_plan(QueryPlan& plan, const StatementContext& context) {
@@ -95,9 +151,7 @@ Task<Status> run_action(StatementContext& context, const ReferenceEvent& event,
   Transaction& transaction = *context.transaction;
   const TableName name{table.entry.name.schema, table.entry.name.name};
   CO_RETURN_IF_ERROR(co_await lock_table(context, name, 0, kRowChangeLock));
-  // A second statement could take the new key of one row for the old key of another.
-  const std::size_t chunk_count = event.cascades_update() ? 1 : event.keys.get_chunk_count();
-  for (std::size_t index = 0; index < chunk_count; ++index) {
+  for (std::size_t index = 0; index < count_action_inputs(event); ++index) {
     CO_RETURN_IF_ERROR(co_await transaction.get_tables().flush_rows());
     CO_ASSIGN_OR_RETURN(CheckedRows input, co_await read_action_input(transaction, event, index));
     Status status = co_await run_change(make_check_context(context, std::move(input)),
@@ -142,6 +196,7 @@ Task<Status> enforce_statement_references(StatementContext context, const Constr
       co_return make_error(ErrorCode::kStatementTooComplex,
                            "ON UPDATE CASCADE exceeds the depth of {}", kMaxUpdateDepth);
     }
+    std::map<TableId, std::vector<const ReferenceEvent*>> cascaded_updates;
     for (const ReferenceQueue::EventPointer& event : queue.get_events()) {
       const ReferentialAction action = event->get_action();
       if (event->kind != kNewReference) {
@@ -154,6 +209,10 @@ Task<Status> enforce_statement_references(StatementContext context, const Constr
           continue;
         }
         if (action != kNoAction) {
+          std::vector<const ReferenceEvent*>& cascades = cascaded_updates[table->entry.id];
+          for (const ReferenceEvent* cascade : cascades)
+            CO_RETURN_IF_ERROR(co_await check_action_order(*context.transaction, *cascade, *event));
+          if (event->cascades_update()) cascades.push_back(event.get());
           CO_RETURN_IF_ERROR(co_await run_action(context, *event, *table));
           has_run_action = true;
           // A default can be a removed key, and a pinned snapshot can lack a referencing row.

@@ -85,9 +85,14 @@ Expression parse_name(QueryCursor& cursor, std::uint32_t position) {
                    : cursor.arena.copy_text(fmt::format("{}.{}", qualifier, names.back())),
         position);
   }
+  // The only argument of a reference is the schema of its table, if it names one.
+  ExpressionList schema;
+  if (names.size() == 3)
+    schema = cursor.arena.copy_range(std::array{Expression{kString, position, names[0]}});
   return {.kind = is_star ? kStar : kColumn,
           .position = position,
           .text = names.back(),
+          .arguments = schema,
           .qualifier = qualifier};
 }
 

@@ -1,0 +1,8 @@
+# V204: Views and CREATE TABLE AS dropped the domains of columns
+
+The new table accepted values that the domain forbids. The dump of a view that groups by a primary key also failed in PostgreSQL,
+because `pg_dump` first creates it with the catalog's column types.
+
+**Fix.** An output that refers to a column has its domain, also through joins, subqueries and grouping. A view therefore prevents a
+change of that column's domain. Bound expressions have no domain, so other outputs have the base type, as `docs/types.md` says.
+`CREATE TABLE AS` checks each row, so an outer join's NULL in a `NOT NULL` domain fails with 23502, where PostgreSQL stores it.
