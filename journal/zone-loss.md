@@ -64,3 +64,49 @@ requests of demoted owners. It counted as loaded until it had read the log, and 
 The misses still rise, to 400 to 600/s and once to 1,341. In that run the job's last changes coincided with the return. Peers send a
 new member lookups until its first reply says that it is loading, and it serves its single copies at once, from an empty cache. A probe
 before the first lookup would end the former.
+
+## At full size
+
+`large-partitions` ran with 40 replicas and 18,000 queries/s on one idle 32-core machine, with all files on tmpfs. Each row is
+**one run**, shortened to a warm-up of 60 s, one job and an outage of 16 s (the first: 70 and 30 s). No answer was wrong.
+The versions also contain cheaper lookups and planner changes, so no row is the gain of one change. Target T5 is **not met**.
+
+| Version | Fault | Healthy: refused | Healthy: worst second, ms | All clients: worst 10 s; worst second, ms |
+|---|---|---|---|---|
+| Target | | 0 | 100 | 75; 250 |
+| `0cdbd89` | Kill | 0 | 923 | 380; 587 |
+| Changes 1 to 3 | Kill | 0 | 389 | 100; 207 |
+| | Kill, `sched_autogroup_enabled=0` | 0 | 465 | 87; 162 |
+| | Freeze, likewise | 6,200 | 12,627 | 10,073; 12,414 |
+| And 4 and 5 | Kill | 0 | 138 | 66; 125 |
+| | Freeze | 0 | 154 | 85; 144 |
+| And 6, `66d9310` | Kill | 0 | 103 | 59; 106 |
+
+The run of 12 s lost 13 idle cores at a constant load, 4 s after the fault, and the next run began as slowly. The host
+probably took them: that run did not record the steal time, and a later one showed up to 8 cores of it.
+
+| # | Symptom | Cause | Change |
+|---|---|---|---|
+| 1 | A median of 100 to 200 ms after an exchange | Each lookup made the manifest's one owner derive a section | Concurrent readers share the request |
+| 2 | `month-end` never released 258 MiB of staged data | Corrections always leave a replaced piece in its grace period. The fill waited for those, displaced nothing, and never counted as full | A piece waits only for those that were unplanned before its demand. The release now takes 20 to 70 s; one run still held the data after 45 s |
+| 3 | The fill paused for 2 s after an exchange, while lookups of staged data took twice the CPU time | The grace period | 0.5 s once all manifests are listed. A pause of about 1 s remains |
+| 4 | A p99 of 390 to 465 ms after the takeover, with a median of 1 to 2 ms | Lookups with `min_lsn` waited for the next poll of `lease`, up to 1.1 s with 42 servers | A probe's answer from a new epoch starts that read. That second now has 53 to 91 ms |
+| 5 | | Each lookup of a frozen owner waited its own 100 ms | The first timeout ends all. No gain was visible: 125 ms before, 136 after |
+| 6 | 138 ms in the second of the exchange | Probably the owner's recompression of each range's boundary blocks | The asking server trims them |
+
+**The second collapse.** The first run had a second peak 4 s after the kill, when the job continued on the new primary. Causes 1 and 4
+apply there, and it is gone after a kill. After a freeze, the job's next change still cost 154 ms. No valid run collapsed at 10 s, so release 2's cause remains unproven.
+
+**The return** kept a p99 of 38 to 55 ms, although the misses rose to 1,400 to 2,200/s. So the probe of a new member was not built.
+
+**The second copy.** Staged data reached 1,021 MiB of the pool's 5,120, half of it second copies. Both copies took about 50
+requests/s for 6 s. Reads on demand rose from 0.062 to 0.066 for each query meanwhile.
+
+**A frozen primary** delayed the job by 9 and 13 s. That is the client's timeout of 10 s; its first login timeout is now 1 s, not 5.
+
+**A wrong guess** was that Linux's division of CPU time among sessions lets one server's fill delay another's lookups. Turning it off gained nothing.
+
+## Target T4 with processes
+
+`tests/benchmarks/cold_query_benchmark.py` sent 150 cold queries of 12 months and 10 of 120 months to 200 replicas. None was
+refused at 1,908 requests/s of a limit of 3,500, or at 425 of 700, which is the share of 1,000 replicas. Each is one run.
