@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace fenceline::transfer {
 
@@ -47,17 +48,40 @@ Status ImportLedger::remove_imported_objects(SqlClient& client,
   const auto is_imported = [&](const ObjectInput& object) {
     return entity_tags.contains(object.file.get_name());
   };
-  if (std::erase_if(objects, is_imported) == 0) return {};
+  const std::size_t imported_count = std::erase_if(objects, is_imported);
   // The catalog needs no privilege on the table, and its count is exact.
   ASSIGN_OR_RETURN(
       rows,
       client.fetch_rows("SELECT 1 FROM pg_catalog.pg_class WHERE oid = $1::oid AND reltuples > 0",
                         {table_oid_}));
-  if (!rows.empty()) return {};
+  if (!rows.empty()) return check_other_tables(client, objects);
+  if (imported_count == 0) return {};
   return make_error(ErrorCode::kDataException,
                     "some of these objects were imported into {}, but it has no rows; to import "
                     "them again, run DELETE {}",
                     quoted_table_name_, selection);
+}
+
+Status ImportLedger::check_other_tables(SqlClient& client,
+                                        std::span<const ObjectInput> objects) const {
+  if (objects.empty()) return {};
+  std::set<std::string> urls;
+  for (const ObjectInput& object : objects) urls.insert(object.file.get_name());
+  const std::string sql = fmt::format(
+      "SELECT url, table_oid FROM {0} WHERE url BETWEEN $1 AND $2 AND "
+      "NOT EXISTS (SELECT 1 FROM {0} WHERE table_oid = {1})",
+      quoted_name_, table_oid_);
+  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {*urls.begin(), *urls.rbegin()}));
+  for (const std::vector<std::string>& row : rows) {
+    if (!urls.contains(row.at(0))) continue;
+    return make_error(
+        ErrorCode::kDataException,
+        "{0}: the object was imported into another table, from which {1} may have its rows; if it "
+        "lacks them, see docs/import-export.md; if it has them, run INSERT INTO {2} SELECT {3}, "
+        "url, entity_tag, imported_at FROM {2} WHERE table_oid = {4} ON CONFLICT DO NOTHING",
+        row.at(0), quoted_table_name_, quoted_name_, table_oid_, row.at(1));
+  }
+  return {};
 }
 
 Result<std::vector<InputFile>> ImportLedger::insert_entries(
@@ -80,6 +104,16 @@ Result<std::vector<InputFile>> ImportLedger::insert_entries(
       files.push_back(object.file);
   }
   return files;
+}
+
+Status ImportLedger::check_table_identity(SqlClient& client) const {
+  ASSIGN_OR_RETURN(const auto rows,
+                   client.fetch_rows("SELECT $1::text::regclass::oid", {quoted_table_name_}));
+  if (rows.at(0).at(0) == table_oid_) return {};
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "another table has replaced {} during the import; earlier batches are in the "
+                    "former table",
+                    quoted_table_name_);
 }
 
 }  // namespace fenceline::transfer

@@ -30,8 +30,8 @@ class ObjectSource:
         for name, content in contents.items():
             self.client.put_object(Bucket=BUCKET, Key=self.prefix + name, Body=content)
 
-    def start_import(self, *arguments, key="", dsn=None):
-        command = [BIN_DIRECTORY / "fenceline", "import", "--table=target", "--listing-delay=0s"]
+    def start_import(self, *arguments, key="", dsn=None, table="target"):
+        command = [BIN_DIRECTORY / "fenceline", "import", f"--table={table}", "--listing-delay=0s"]
         command += ["--endpoint", self.cluster.store_status["endpoint"]]
         command += ["--dsn", dsn or self.cluster.primary_dsn, self.url + key, *arguments]
         return subprocess.Popen(
@@ -140,6 +140,57 @@ def test_concurrent_imports_load_each_file_once(source):
         output = other.communicate()[0]
     assert other.returncode == 0, output
     assert source.read_rows() == MONTH_ROWS
+
+
+def test_refuses_a_table_that_is_replaced_between_batches(cluster, database, source):
+    source.write_objects(MONTH_FILES)
+    database.execute("CREATE TABLE source (month int, id int)")
+    transactions = []
+
+    def replace_table_before_second_batch(data):
+        if b"BEGIN ISOLATION" in data:
+            transactions.append(data)
+            if len(transactions) == 2:
+                database.execute("DROP TABLE target; ALTER TABLE source RENAME TO target")
+        return data
+
+    primary_dsn = cluster.dsns["candidate-1"]
+    with (
+        start_rewriting_proxy(primary_dsn, replace_table_before_second_batch) as dsn,
+        source.start_import("--jobs=1", dsn=dsn) as process,
+    ):
+        output = process.communicate()[0]
+    source.run_import()
+    assert source.read_rows() == MONTH_ROWS
+    assert process.returncode == 1
+    assert "another table has replaced" in output
+
+
+def test_refuses_files_whose_rows_a_restored_table_has(database, source):
+    source.write_objects(MONTH_FILES)
+    source.run_import(key="month=1")
+    database.execute("DROP TABLE target")
+    (drop_lsn,) = database.execute("SELECT fenceline_commit_lsn()").fetchone()
+    database.execute(f"RESTORE TABLE target FOR SYSTEM_VERSION AS OF {drop_lsn - 1}")
+    database.execute(source.run_import(exit_status=1).partition(", run ")[2])
+    assert "imported 4 rows" in source.run_import()
+    assert source.read_rows() == MONTH_ROWS
+
+
+@pytest.mark.parametrize("initial_rows", [[], [(1, 0)]])
+def test_imports_the_same_files_into_a_second_table(database, source, initial_rows):
+    source.write_objects(MONTH_FILES)
+    database.execute("CREATE TABLE source (month int, id int)")
+    source.run_import(table="source")
+    for row in initial_rows:
+        database.execute("INSERT INTO target VALUES (%s, %s)", row)
+        assert "another table" in source.run_import(exit_status=1)
+        database.execute(
+            "INSERT INTO fenceline_imported_files VALUES ('target'::regclass::oid::bigint, '', '')"
+        )
+    source.run_import(key="month=1")
+    source.run_import()
+    assert source.read_rows() == initial_rows + MONTH_ROWS
 
 
 def test_refuses_entries_that_contradict_the_object_or_the_table(database, source):

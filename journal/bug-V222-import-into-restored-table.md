@@ -1,0 +1,12 @@
+# V222: An import loaded its files again into a restored table
+
+Entries of `fenceline_imported_files` belong to an OID, and RESTORE gives a dropped table a new one. The next run of the same
+import doubled every row of a table without a primary key. A clone also has its own OID.
+
+**Fix.** The client cannot know where a table's rows came from, so it refuses a file that has an entry of another table if the target has
+rows and no entry. The message has the statement that copies the entries.
+
+**Rejected.** Entries by name fail for a renamed table. A refusal for every entry of another table prevents the resumption of
+an import into a recreated staging table.
+
+**Limit.** Entries do not follow rows that `INSERT ... SELECT` or `EXCHANGE PARTITION` moves into a table that has entries.
