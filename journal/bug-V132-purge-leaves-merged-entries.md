@@ -10,5 +10,16 @@ the parent had replaced before the detach, and asked for `VACUUM FULL` of the wh
 **Fix.** The purge first commits the drop of the merged segments of each table that it purges, and of any other that names a purged
 source. It then plans again, and ends the former versions of those tables too. That reads each table's version once.
 
-**Remaining.** The parent is not found if the detach has expired from the history, and so has each index segment that the partition had then.
-`docs/history.md` lists that among what a purge does not reach.
+**Second fix.** That missed the parent once the detach and the partition's segments of that time had expired. It also missed it after a
+crash between the drop and the purge's record, because only a former version then had the merged segment. Now the release of a transfer
+keeps its tables in a transfer group, which has only tables that exist or are in the history. The purge includes each connected table with a readable
+version whose merged segment has a source that the table no longer has. With `--history-retention=0` every table counts as connected.
+
+| Rejected without a measurement | Why |
+|---|---|
+| Apply that rule to all tables | The purge of a small table would end the history of each table that has an hourly exchange |
+| Drop the merged segments at each detach or exchange | The hourly job would rewrite the whole merged index |
+
+**Remaining.** A commit that bypasses the history records no transfer. So the parent is not found if the detach ran with `--history-retention=0`,
+the partition's segments have been replaced, and the purge runs with a history. That has an expected failure. The transfers of a lost history segment are
+missing in the same way. Making every commit with a transfer enter the history, as a restore does, should fix the first case; it was not tried.

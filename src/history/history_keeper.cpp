@@ -87,7 +87,8 @@ Task<Result<std::vector<QualifiedName>>> HistoryKeeper::purge_history(
 Task<Result<std::vector<QualifiedName>>> HistoryKeeper::run_purge(
     std::vector<QualifiedName> names) {
   const HistoryReader reader(make_store_loader(reader_), catalog_);
-  CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await plan_purge(reader, names));
+  const bool has_transfers = options_.retention != Duration();
+  CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await plan_purge(reader, names, has_transfers));
   if (!plan.merged_tables.empty()) {
     std::set<TableId> cleared_tables;
     for (const TableEntry& entry : plan.merged_tables) {
@@ -95,7 +96,8 @@ Task<Result<std::vector<QualifiedName>>> HistoryKeeper::run_purge(
       cleared_tables.insert(entry.id);
     }
     const HistoryReader later_reader(make_store_loader(reader_), catalog_);
-    CO_ASSIGN_OR_RETURN(plan, co_await plan_purge(later_reader, names, cleared_tables));
+    CO_ASSIGN_OR_RETURN(plan,
+                        co_await plan_purge(later_reader, names, has_transfers, cleared_tables));
   }
   // The first record ends the versions. Children precede their parents, so that a repetition of an
   // interrupted purge finds the objects that remain.

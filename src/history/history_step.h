@@ -56,10 +56,12 @@ struct PurgePlan {
   std::vector<TableEntry> merged_tables;
 };
 /// Ends the former versions of the tables, existing or dropped, that have the first of `names` that
-/// any has. So end those of each table that has referenced one of their objects.
-/// Errors: kUndefinedTable; kDependentObjectsStillExist if another table still references one;
-/// kProgramLimitExceeded.
+/// any has. So end those of each table that has referenced one of their objects, or whose
+/// merged segments may have their keys. Without `has_transfers`, commits bypass the history, so
+/// that can be any table. Errors: kUndefinedTable; kDependentObjectsStillExist if another table
+/// still references one; kProgramLimitExceeded.
 Task<Result<PurgePlan>> plan_purge(const HistoryReader& reader, std::vector<QualifiedName> names,
+                                   bool has_transfers = true,
                                    std::set<TableId> cleared_tables = {});
 
 }  // namespace fenceline

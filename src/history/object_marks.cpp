@@ -55,6 +55,7 @@ Task<Status> ObjectMarks::mark_trees(std::vector<TableObject> roots) {
       const auto [mark, is_new] = tables_.try_emplace(compute_hash(object.id), table);
       if (!is_new) sharing_tables_.join_tables(table, mark->second);
       if (is_new && has_child_objects(object.id.kind)) parents.push_back({table, object});
+      if (is_new && object.id.kind == ObjectKind::kIndexSummary) summaries_.push_back(object);
     }
     // A whole level would hold a reference to each block of a table.
     const std::size_t read_count = std::min(parents.size(), 16 * kMaxConcurrentReads);

@@ -29,6 +29,9 @@ class ObjectMarks {
   /// Joins the tables through which `mark_trees` has reached one object twice.
   const TableGroups& get_sharing_tables() const { return sharing_tables_; }
 
+  /// The `.summary` objects that `mark_trees` has marked, without those of `add_marks`.
+  const std::vector<ObjectReference>& get_summaries() const { return summaries_; }
+
   /// Returns the unmarked part of `candidates`, each object once and children first, and marks it.
   /// A large tree without a marked object stays one entry. An absent object is already collected.
   Task<Result<std::vector<Garbage>>> select_garbage(std::vector<Garbage> candidates) {
@@ -56,6 +59,7 @@ class ObjectMarks {
   /// The table through which each object was first reached.
   absl::flat_hash_map<std::uint64_t, TableId> tables_;
   TableGroups sharing_tables_;
+  std::vector<ObjectReference> summaries_;
   std::map<ObjectId, TableObject> retained_roots_;
   bool keeps_large_trees_ = true;
 };

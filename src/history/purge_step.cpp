@@ -30,10 +30,11 @@ std::unexpected<Error> make_size_error() {
 
 class PurgePlanner {
  public:
-  PurgePlanner(const HistoryReader& reader, std::set<TableId> cleared_tables)
+  PurgePlanner(const HistoryReader& reader, bool has_transfers, std::set<TableId> cleared_tables)
       : reader_(reader),
         state_(reader.get_state()),
         snapshot_(reader.get_snapshot()),
+        has_transfers_(has_transfers),
         cleared_tables_(std::move(cleared_tables)) {}
 
   Task<Result<PurgePlan>> plan_step(const std::vector<QualifiedName>& names) {
@@ -49,14 +50,18 @@ class PurgePlanner {
                            names[0].name, snapshot_.find_table(id)->name.name);
     }
     add_sharing_tables();
-    for (const TableId id : cleared_tables_) add_purged_table(tables_.at(id));
+    for (auto& [id, table] : tables_) {
+      if (table.is_purged) continue;
+      CO_ASSIGN_OR_RETURN(const bool is_stale, co_await has_stale_merged_segment(table));
+      if (is_stale || cleared_tables_.contains(id)) add_purged_table(table);
+    }
     // `plan_release` cannot mark a purged version, so none may lead to a shared object's next
     // table.
     while (has_sharing_group_ && add_sharing_tables()) {
     }
     PurgePlan plan{HistoryStep(state_)};
     if (cleared_tables_.empty()) {
-      // The transfer that connected a former parent can be released already.
+      // No group connects a former parent if its transfer has bypassed the history.
       const std::vector<const TableEntry*> entries = snapshot_.list_tables();
       const auto start_check = [&](std::size_t index) {
         return append_merged_table(*entries[index], plan.merged_tables);
@@ -111,6 +116,7 @@ class PurgePlanner {
       links.add_group(group);
       for (const std::uint64_t id : group.table_ids()) sharing_tables.insert(TableId{id});
     }
+    for (const proto::SharingGroup& group : state_.index->transfer_groups()) links.add_group(group);
     std::map<QualifiedName, std::set<TableId>> named_tables;
     for (const QualifiedName& name : names) {
       const TableEntry* entry = snapshot_.find_relation(name);
@@ -142,6 +148,9 @@ class PurgePlanner {
       if (!named_tables.contains(name)) continue;
       std::set<TableId> members = named_tables.at(name);
       members.insert(cleared_tables_.begin(), cleared_tables_.end());
+      if (!has_transfers_) {
+        for (const TableEntry* entry : snapshot_.list_tables()) members.insert(entry->id);
+      }
       for (const std::set<TableId>& group : links.list_groups(members)) {
         has_sharing_group_ |= contains_any(group, sharing_tables);
         for (const TableId id : group) {
@@ -188,6 +197,21 @@ class PurgePlanner {
       if (lsn > purge_lsn) roots.push_back({id, version});
     }
     co_return co_await table.readable_objects.mark_trees(std::move(roots));
+  }
+
+  /// Whether a readable version has a merged segment with a source that `table` no longer has. Its
+  /// rows can be in any connected table by now, whatever index segments they have there.
+  Task<Result<bool>> has_stale_merged_segment(const ConnectedTable& table) const {
+    const auto is_current = [&](const ObjectId& id) { return table.current_objects.is_marked(id); };
+    std::vector<ObjectReference> summaries = table.current_objects.get_summaries();
+    std::ranges::copy(table.readable_objects.get_summaries(), std::back_inserter(summaries));
+    for (const ObjectReference& summary : summaries) {
+      CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await reader_.get_loader()(summary));
+      if (!is_merged_segment(bytes.get_view())) continue;
+      CO_ASSIGN_OR_RETURN(const MergedSegment merged, decode_merged_segment(bytes.get_view()));
+      if (!std::ranges::all_of(merged.source_ids, is_current)) co_return true;
+    }
+    co_return false;
   }
 
   /// Appends `entry` if it has a merged index segment, and is purged or has merged a purged
@@ -290,6 +314,7 @@ class PurgePlanner {
   const HistoryReader& reader_;
   const HistoryState& state_;
   const CatalogSnapshot& snapshot_;
+  const bool has_transfers_;
   const std::set<TableId> cleared_tables_;
   std::map<TableId, ConnectedTable> tables_;
   /// Whether one of `tables_` is in a sharing group, or will be.
@@ -302,8 +327,8 @@ class PurgePlanner {
 }  // namespace
 
 Task<Result<PurgePlan>> plan_purge(const HistoryReader& reader, std::vector<QualifiedName> names,
-                                   std::set<TableId> cleared_tables) {
-  PurgePlanner planner(reader, std::move(cleared_tables));
+                                   bool has_transfers, std::set<TableId> cleared_tables) {
+  PurgePlanner planner(reader, has_transfers, std::move(cleared_tables));
   co_return co_await planner.plan_step(names);
 }
 

@@ -14,6 +14,15 @@
 namespace fenceline {
 namespace {
 
+void encode_groups(const std::vector<std::set<TableId>>& groups,
+                   google::protobuf::RepeatedPtrField<proto::SharingGroup>& messages) {
+  messages.Clear();
+  for (const std::set<TableId>& group : groups) {
+    proto::SharingGroup& message = *messages.Add();
+    for (const TableId table : group) message.add_table_ids(table.value);
+  }
+}
+
 class ReleasePlanner {
  public:
   ReleasePlanner(const HistoryReader& reader, bool tolerates_damage)
@@ -81,10 +90,50 @@ class ReleasePlanner {
     const ReleasedCommit& released = commits_.emplace_back(
         list_commit_tables(commit), list_unlinked_objects(commit), purge_count);
     changed_tables_.insert(released.tables.begin(), released.tables.end());
-    for (const auto& transfer : commit.description().transfers()) links_.add_transfer(transfer);
+    add_transfers(commit);
     entry_count_ += std::max<std::size_t>(released.unlinked_objects.size(), 1);
     if (entry_count_ >= kMaxStepGarbageCount) end_lsn_ = Lsn{commit.lsn()};
     return entry_count_ < kMaxStepGarbageCount;
+  }
+
+  void add_transfers(const proto::HistoryCommit& commit) {
+    // A table that existed only within the transaction appears in its transfers alone.
+    std::set<TableId> dropped_tables;
+    for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
+      links_.add_transfer(transfer);
+      dropped_tables.insert(TableId{transfer.target_table_id()});
+      if (transfer.has_source_lsn()) continue;
+      transfer_links_.add_transfer(transfer);
+      dropped_tables.insert(TableId{transfer.source_table_id()});
+    }
+    for (const proto::TableChange& change : commit.undo_changes()) {
+      if (change.has_base_version()) {
+        dropped_tables.erase(TableId{change.table_id()});
+      } else {
+        dropped_tables.insert(TableId{change.table_id()});
+      }
+    }
+    dropped_tables_.merge(dropped_tables);
+  }
+
+  /// A merged segment can hold the keys of transferred rows for longer than the history holds the
+  /// transfer, so `plan_purge` needs these groups.
+  std::vector<std::set<TableId>> find_transfer_groups() {
+    for (const auto& group : state_.index->transfer_groups()) transfer_links_.add_group(group);
+    // The drop of a restore's source can be released before the restore.
+    for (const auto& restore : state_.restores) {
+      for (const proto::ContentTransfer& transfer : restore->transfers()) {
+        if (transfer.has_source_lsn() && transfer.source_lsn() >= state_.released_lsn.value)
+          transfer_links_.add_transfer(transfer);
+      }
+    }
+    const auto is_dropped = [&](TableId table) {
+      return dropped_tables_.contains(table) && reader_.get_snapshot().find_table(table) == nullptr;
+    };
+    std::vector<std::set<TableId>> groups = transfer_links_.list_joined_groups();
+    for (std::set<TableId>& group : groups) std::erase_if(group, is_dropped);
+    std::erase_if(groups, [](const std::set<TableId>& group) { return group.size() < 2; });
+    return groups;
   }
 
   void add_purge(const proto::HistoryPurge& purge, int purge_count) {
@@ -188,11 +237,8 @@ class ReleasePlanner {
   void update_index(const std::vector<std::set<TableId>>& groups) {
     step_.update.set_released_lsn(end_lsn_.value);
     proto::HistoryIndex& index = *step_.update.mutable_index();
-    index.clear_sharing_groups();
-    for (const std::set<TableId>& group : groups) {
-      proto::SharingGroup& message = *index.add_sharing_groups();
-      for (const TableId table : group) message.add_table_ids(table.value);
-    }
+    encode_groups(groups, *index.mutable_sharing_groups());
+    encode_groups(find_transfer_groups(), *index.mutable_transfer_groups());
     const auto erase_released = [&](auto& messages, auto get_lsn) {
       messages.erase(messages.begin(),
                      std::ranges::upper_bound(messages, end_lsn_.value, {}, get_lsn));
@@ -212,6 +258,8 @@ class ReleasePlanner {
   bool has_lost_commits_ = false;
   std::set<TableId> changed_tables_;
   TableGroups links_;
+  TableGroups transfer_links_;
+  std::set<TableId> dropped_tables_;
   /// The groups of these tables stay whole until a later restore or purge is released.
   std::set<TableId> pending_tables_;
   ObjectMarks marks_{reader_.get_loader()};

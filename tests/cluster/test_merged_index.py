@@ -269,6 +269,104 @@ def test_purge_of_a_detached_partition_leaves_no_merged_entry(start_cluster, cha
     assert [key for key in cluster.store.list_keys() if key.startswith(merge_prefix)] == []
 
 
+def detach_before_history(cluster):
+    """Returns the prefix of the merged segment of `lines`, which has the keys of table `p0`."""
+    cluster.store.set_listing_delay(0)
+    with cluster.connect() as connection:
+        lsn = create_lines(connection, 6)
+        wait_until(lambda: get_lsn(connection) > lsn)
+        connection.execute("ALTER TABLE lines DETACH PARTITION p0")
+    wait_for_release(cluster)
+    return find_merge_prefix(cluster)
+
+
+def wait_for_release(cluster):
+    """Waits until `lines`, `staging` and `p0` have one version each, as the system table has."""
+    wait_until(lambda: sum(key.endswith(".table") for key in cluster.store.list_keys()) == 4)
+
+
+def restart_with_history(cluster):
+    cluster.stop()
+    options = (option for option in cluster.up_arguments if "--history-retention" not in option)
+    cluster.up_arguments = [*options, "--history-retention=1h"]
+    cluster.start()
+    cluster.store.set_listing_delay(0)
+
+
+def assert_purge_deletes_prefix(cluster, merge_prefix):
+    with cluster.connect() as connection:
+        connection.execute("ALTER TABLE p0 PURGE HISTORY")
+        assert find_lines(connection, 6, 2) == [(6, 2)]
+    cluster.wait_for_collection()
+    assert [key for key in cluster.store.list_keys() if key.startswith(merge_prefix)] == []
+
+
+@pytest.mark.parametrize(
+    ("retention", "enables_history"),
+    [
+        ("1ms", False),
+        ("0", False),
+        pytest.param(
+            "0",
+            True,
+            marks=pytest.mark.xfail(
+                reason="V132: a detach without a history leaves no transfer",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_expired(
+    start_cluster, retention, enables_history
+):
+    cluster = start_cluster(
+        *OPTIONS, UNLIMITED_STORE, f"--history-retention={retention}", replicas=0
+    )
+    merge_prefix = detach_before_history(cluster)
+    with cluster.connect() as connection:
+        connection.execute("DELETE FROM p0 WHERE id = 5")
+        connection.execute("VACUUM FULL p0")
+    wait_for_release(cluster)
+    if enables_history:
+        restart_with_history(cluster)
+    assert_purge_deletes_prefix(cluster, merge_prefix)
+
+
+def test_purge_after_a_crash_erases_the_merged_segment_that_the_first_has_dropped(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, "--history-retention=1ms", replicas=0)
+    merge_prefix = detach_before_history(cluster)
+    restart_with_history(cluster)
+    store = cluster.store
+    old_keys = set(store.list_keys())
+    upload_hold = store.add_fault("hold_after", method="PUT", key="*.table")
+    with cluster.connect() as connection, ThreadPoolExecutor() as pool:
+        purge = pool.submit(connection.execute, "ALTER TABLE p0 PURGE HISTORY")
+        wait_until(lambda: store.get_fault(upload_hold)["held"])
+        (version_key,) = (key for key in set(store.list_keys()) - old_keys if ".table" in key)
+        # The second plan reads the version of `lines` that has no merged segment.
+        read_hold = store.add_fault("hold_before", method="GET", key=version_key)
+        store.remove_fault(upload_hold)
+        wait_until(lambda: store.get_fault(read_hold)["held"])
+        cluster.send_signal("candidate-1")
+        assert isinstance(purge.exception(), psycopg.OperationalError)
+    store.remove_fault(read_hold)
+    cluster.start_node("candidate-1")
+    cluster.wait_for_primary()
+    assert_purge_deletes_prefix(cluster, merge_prefix)
+
+
+def test_purge_keeps_the_stale_merged_segment_and_history_of_an_unconnected_table(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, "--history-retention=1h", replicas=0)
+    with cluster.connect() as connection:
+        lsn = create_lines(connection, 6)
+        wait_until(lambda: get_lsn(connection) > lsn)
+        connection.execute("ALTER TABLE lines DETACH PARTITION p0")
+        connection.execute("ALTER TABLE staging PURGE HISTORY")
+        former = f"lines FOR SYSTEM_VERSION AS OF {lsn + 1}"
+        assert find_lines(connection, 5, 0, table=former) == [(5, 0)]
+
+
 def test_merge_does_not_await_the_build_of_another_index(start_cluster):
     cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, replicas=0)
     with (

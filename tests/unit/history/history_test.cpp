@@ -44,11 +44,19 @@ class HistoryLog : public testing::Test {
     proto::LogRecord commit = intent;
     commit.set_type(proto::LogRecord::COMMIT);
     commit.set_time(absl::ToUnixMicros(now_));
-    commit.set_description("");
+    commit.set_description(std::exchange(description_, {}).SerializeAsString());
     encode_change(change, *commit.add_changes());
     if (change.base_version)
       encode_reference(*change.base_version, *commit.add_garbage()->mutable_object());
     apply_records({intent, commit});
+  }
+
+  /// Adds a transfer to the next commit.
+  proto::ContentTransfer& add_transfer(std::uint64_t source_id, std::uint64_t target_id) {
+    proto::ContentTransfer& transfer = *description_.add_transfers();
+    transfer.set_source_table_id(source_id);
+    transfer.set_target_table_id(target_id);
+    return transfer;
   }
 
   HistoryReader make_reader() {
@@ -129,6 +137,7 @@ class HistoryLog : public testing::Test {
   std::mt19937_64 random_{1};
   MemoryObjectStore store_;
   LogState log_;
+  proto::CommitDescription description_;
   absl::Time now_ = absl::FromUnixSeconds(1'800'000'000);
   std::size_t released_version_count_ = 0;
 };
@@ -208,6 +217,32 @@ TEST_F(HistoryLog, releases_the_commits_after_a_lost_segment) {
   EXPECT_FALSE(run_to_completion(plan_release(make_reader(), false)));
   release_commits(true);
   EXPECT_EQ(released_version_count_, 3);
+}
+
+TEST_F(HistoryLog, a_transfer_group_omits_the_dropped_tables_that_connected_it) {
+  commit_change(TableId{1});
+  // Table 2 exists only within the transaction.
+  add_transfer(1, 2);
+  add_transfer(2, 3);
+  commit_change(TableId{3});
+  const Lsn source_lsn = log_.lsn;
+  commit_change(TableId{3}, true);
+  const Lsn drop_lsn = log_.lsn;
+  add_transfer(3, 4).set_source_lsn(source_lsn.value);
+  commit_change(TableId{4});
+  const auto release_until = [&](Lsn lsn) {
+    apply_step(plan_expiry(log_.history, lsn, {}, now_, {}));
+    // The versions are not in the store.
+    release_commits(true);
+  };
+  for (const Lsn lsn : {drop_lsn, log_.lsn}) {
+    release_until(lsn);
+    ASSERT_EQ(log_.history.index->transfer_groups_size(), 1);
+    EXPECT_THAT(log_.history.index->transfer_groups(0).table_ids(), testing::ElementsAre(1, 4));
+  }
+  commit_change(TableId{4}, true);
+  release_until(log_.lsn);
+  EXPECT_EQ(log_.history.index->transfer_groups_size(), 0);
 }
 
 // Each purge could otherwise delete the root through which the other one reaches the children.
