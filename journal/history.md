@@ -30,8 +30,17 @@ These commits have no description and one unlinked object, so real ones are larg
 32 to 40 ms in three runs.
 
 `python -m faults.measure_backup year` runs 8,760 jobs of 8 exchanges on real servers, with a history of 5 s. A replica started in 0.2 to 0.8 s
-in each month, without a trend, and a running one kept 124 to 127 MiB. The primary grew from 178 to 202 MiB. It grows by the same 2 MiB for
-each 11,680 commits without a history, and the cause is not yet known.
+in each month, without a trend, and a running one kept 124 to 127 MiB. The primary grew from 178 to 202 MiB. It grew as fast
+without a history, which suggested a map of dropped tables. Heap profiles found none:
+
+| Measurement of the primary, one run each | Result |
+|---|---|
+| Live heap after 4,800 exchanges, and after 7,200 with a replica (heaptrack, glibc's allocator) | 29.7 and 32.9 MB. Nearly all growth is the stream's recent messages, which reach their limit of 8 MiB then |
+| Memory of those messages at that limit | 10.7 MB. Each now also counts 128 bytes of overhead; the rows below precede that change |
+| Resident MiB in months 1 to 7 | 197, 197, 179, 187, 182, 193, 191, of which 52 to 84 are transparent huge pages |
+| The same with `PR_SET_THP_DISABLE`, months 1 to 14 | 126, 129, 129, 130, 131, 131, 130, 129, 131, 133, 135, 133, 131, 133 |
+
+So the steady growth did not recur. The resident size follows the number of huge pages, which probably explains the first run too.
 
 The 600 changes of the profile `small` took 9.2, 9.5 and 9.3 s with the history, and alternately 9.7, 9.5 and 8.9 s without it.
 

@@ -20,6 +20,8 @@ constexpr Duration kFollowerTimeout = 5s;
 constexpr Duration kStagingTimeout = 1s;
 constexpr Duration kMembershipDelay = 5s;
 constexpr std::size_t kMaxRecentSize = 8 << 20;
+/// The memory of a recent message beyond its bytes: its queue entry and its shared string.
+constexpr std::size_t kRecentMessageOverhead = 128;
 
 bool is_replica(const proto::FollowerReport& report) {
   return !report.is_candidate() && !report.has_backup();
@@ -164,9 +166,9 @@ void StreamPublisher::publish_message(SlotIndex index, const proto::StreamMessag
     channel->send_shared_message(publication.message);
     sent_size.Increment(static_cast<double>(publication.message.size()));
   }
-  recent_size_ += publication.message.size();
+  recent_size_ += publication.message.size() + kRecentMessageOverhead;
   for (; recent_size_ > kMaxRecentSize; recent_messages_.pop_front())
-    recent_size_ -= recent_messages_.front().message.size();
+    recent_size_ -= recent_messages_.front().message.size() + kRecentMessageOverhead;
 }
 
 void StreamPublisher::update_membership() {
