@@ -897,6 +897,41 @@ def read_lsn(database):
         return int(connection.execute("SELECT fenceline_replay_lsn()").fetchone()[0])
 
 
+@pytest.mark.parametrize(
+    ("change", "loses_old_block", "expected_tables"),
+    [
+        (
+            "CREATE TABLE successor (id int); INSERT INTO successor TABLE lines; DROP TABLE lines",
+            False,
+            [[], ["successor"]],
+        ),
+        ("UPDATE lines SET id = id + 1", True, [["lines"], ["lines"]]),
+        ("UPDATE lines SET id = id + 1 WHERE id < 10", True, [["lines"], ["lines"]]),
+        ("DELETE FROM lines WHERE id >= 10", True, [["lines"], ["lines"]]),
+        ("DROP TABLE notes", True, [["lines"], ["lines"]]),
+    ],
+    ids=["moved_rows", "more_lost_rows", "same_lost_rows", "deleted_rows", "dropped_table"],
+)
+def test_both_sides_of_a_gap_are_listed_with_their_damaged_tables(
+    start_database, change, loses_old_block, expected_tables
+):
+    database = start_database("--retention=10m")
+    old_blocks = create_lines(database)
+    mutable_objects = database.read_objects(["checkpoint", "lease"])
+    earlier_lsn = read_lsn(database)
+    lost_key = insert_before_snapshot(database, 1)
+    new_blocks = execute_and_list_blocks(database, change)
+    later_lsn = read_lsn(database)
+    database.stop_primary()
+    database.write_objects(mutable_objects)
+    database.delete_objects([lost_key, *new_blocks, *old_blocks[:loses_old_block]])
+    points = database.list_recovery_points()
+    # An intact commit after the gap supersedes the one before it.
+    lsns = (earlier_lsn if loses_old_block else later_lsn - 1, later_lsn)
+    pattern = r'lose a part of table "public"."(\w+)"'
+    assert [re.findall(pattern, points[lsn]) for lsn in lsns] == expected_tables
+
+
 @pytest.mark.parametrize("pattern", ["*.table", "*.parquet"])
 def test_newest_complete_commit_is_a_recovery_point(start_database, pattern):
     """Asynchronous replication of a bucket can deliver a slot before its objects."""

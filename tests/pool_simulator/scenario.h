@@ -47,6 +47,7 @@ enum class Defect : std::uint8_t {
   kForwardsPeerRequests,
   kIgnoresStoreDeadline,
   kSkipsAdmission,
+  kIgnoresOverload,
   kTakesWholeLimit,
   kKeepsFirstMembership,
   kIgnoresProbes,
@@ -65,6 +66,8 @@ struct Scenario {
   bool has_memory_cache = true;
   Faults faults;
   Defect defect = Defect::kNone;
+  /// Extends the final overload until a server's own quota has applied for two whole windows.
+  Duration extra_overload_duration{};
 };
 
 /// Enables a random subset of the faults, so that no fault always masks another.

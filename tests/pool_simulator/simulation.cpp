@@ -182,6 +182,7 @@ class Simulation {
     const std::uint64_t earlier_count = get_request_count();
     run_overload(1s);
     const auto request_count = static_cast<double>(get_request_count() - earlier_count);
+    run_overload(environment_.scenario.extra_overload_duration);
     if (request_count > kRequestLimit || request_count < 0.7 * kRequestLimit) {
       environment_.report_violation(fmt::format(
           "request limit missed: request_count={} in 1 s of overload with request_limit={}",

@@ -73,7 +73,9 @@ void StoreClient::set_quota(const StoreQuota& quota) {
                    : kMaxAllowance;
   expiry_time_ = make_deadline(AdmissionController::kGrantLifetime);
   window_max_allowance_ = std::max(window_max_allowance_, allowance_);
-  admission_.set_quota(quota, Clock::now());
+  StoreQuota applied_quota = quota;
+  if (environment_.scenario.defect == Defect::kIgnoresOverload) applied_quota.is_overloaded = false;
+  admission_.set_quota(applied_quota, Clock::now());
 }
 
 void StoreClient::advance_window() {

@@ -99,6 +99,7 @@ TEST_F(DiskCacheTest, derived_values_replace_their_extents) {
     cache_->write_derived(make_test_object(index).reference.get_extent(), "key", "rows");
   EXPECT_FALSE(read_object(cached));
   EXPECT_FALSE(read_object(uncached));
+  EXPECT_EQ(cache_->read_derived(make_test_object(20'000).reference.get_extent(), "key"), "rows");
   EXPECT_LE(measure_directory(), kCapacity);
 }
 

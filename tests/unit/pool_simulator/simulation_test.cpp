@@ -7,7 +7,7 @@ namespace {
 
 /// Requires that `faults` are harmless without `defect`, and that a check detects it.
 void expect_detection(Defect defect, const Faults& faults, const std::string& expected_prefix) {
-  Scenario scenario{.read_interval = 10ms, .faults = faults};
+  Scenario scenario{.read_interval = 10ms, .faults = faults, .extra_overload_duration = 3s};
   EXPECT_EQ(run_simulation(scenario, 1).violation, std::nullopt);
   scenario.defect = defect;
   EXPECT_THAT(run_simulation(scenario, 1).violation,
@@ -48,6 +48,10 @@ TEST(pool_simulation, detects_a_store_request_without_a_deadline) {
 
 TEST(pool_simulation, detects_a_server_without_admission_control) {
   expect_detection(Defect::kSkipsAdmission, {}, "request limit missed");
+}
+
+TEST(pool_simulation, detects_a_server_that_borrows_during_an_overload) {
+  expect_detection(Defect::kIgnoresOverload, {}, "quota exceeded");
 }
 
 TEST(pool_simulation, detects_quotas_that_exceed_the_limit) {
