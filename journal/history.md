@@ -40,7 +40,8 @@ without a history, which suggested a map of dropped tables. Heap profiles found 
 | Resident MiB in months 1 to 7 | 197, 197, 179, 187, 182, 193, 191, of which 52 to 84 are transparent huge pages |
 | The same with `PR_SET_THP_DISABLE`, months 1 to 14 | 126, 129, 129, 130, 131, 131, 130, 129, 131, 133, 135, 133, 131, 133 |
 
-So the steady growth did not recur. The resident size follows the number of huge pages, which probably explains the first run too.
+So the growth of 2 MiB a month did not recur. The resident size follows the number of huge pages, which probably explains the first run too.
+Without them, about 0.4 MiB a month remain unexplained, which is too little for these profiles to show.
 
 The 600 changes of the profile `small` took 9.2, 9.5 and 9.3 s with the history, and alternately 9.7, 9.5 and 8.9 s without it.
 
