@@ -17,7 +17,8 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_request_quota.py::test_returning_candidate_stays_within_the_limit` (expected failure) |
 | S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
 | V05 | [EXISTS does not end a recursion that it reads through a query with two references](bug-V05-recursion-through-named-query.md) | open | `tests/cluster/test_refused_forms.py::test_exists_ends_a_recursion_through_another_named_query` |
-| V132 | [The purge of a detached partition left its keys in the former parent](bug-V132-purge-leaves-merged-entries.md) | partly fixed | `tests/cluster/test_merged_index.py::test_purge_of_a_detached_partition_leaves_no_merged_entry` |
+| V132 | [The purge of a detached partition left its keys in the former parent](bug-V132-purge-leaves-merged-entries.md) | partly fixed | `tests/cluster/test_merged_index.py::test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_expired` |
+| V204 | [Views and CREATE TABLE AS dropped the domains of columns](bug-V204-domains-of-outputs.md) | partly fixed | `tests/cluster/statement_scripts/domain_outputs.sql`, `tests/cluster/test_feature_combinations.py::test_table_from_query_keeps_the_domain_of_a_cast` |
 
 ## Fixed: since release 2
 
@@ -92,6 +93,15 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 | V171 | [A replica crashed when a plan took a partition's blocks from it](bug-V171-fill-crashes-after-plan-change.md) | fixed | `tests/unit/residency/fill_source_test.cpp::lists_no_block_once_it_holds_only_metadata` |
 | V190 | [A cached plan ignored a new partition that hides its table](bug-V190-partition-hides-planned-table.md) | fixed | `tests/cluster/test_partition_tables.py::test_new_partition_in_an_earlier_schema_hides_a_planned_table` |
 | V191 | [An exception through some functions aborted the server](bug-V191-empty-unwind-entries.md) | fixed | the lead's CI check |
+| V201 | [AS OF showed a replaced query through another view](bug-V201-replaced-inner-view.md) | fixed | `tests/cluster/test_feature_combinations.py::test_outer_view_does_not_show_a_replaced_query` |
+| V202 | [A second foreign key acted on rows that the first had cascaded](bug-V202-second-referential-action.md) | fixed | `tests/cluster/test_feature_combinations.py::test_second_action_does_not_take_cascaded_rows` |
+| V203 | [Restored expressions kept the former names of types](bug-V203-types-in-restored-expressions.md) | fixed | `tests/cluster/test_feature_combinations.py::test_restored_expressions_follow_their_types` |
+| V205 | [A column reference ignored its schema, and DELETE removed every row](bug-V205-schema-of-column-reference.md) | fixed | `tests/cluster/statement_scripts/qualified_columns.sql`, `tests/cluster/test_feature_combinations.py::test_view_does_not_depend_on_the_schemas_of_columns` |
+| V206 | [A past view cast to today's type of the same name](bug-V206-types-of-past-views.md) | fixed | `tests/cluster/test_feature_combinations.py::test_past_view_casts_to_the_types_of_its_position` |
+| V207 | [The default of a domain did not follow its sequence](bug-V207-sequence-in-domain-default.md) | fixed | `tests/cluster/test_feature_combinations.py::test_domain_refuses_a_sequence_in_its_default` |
+| V208 | [A type change dropped a default that equalled the domain's](bug-V208-own-default-equal-to-domain.md) | fixed | `tests/cluster/test_feature_combinations.py::test_own_default_survives_a_domain_with_the_same_default` |
+| V221 | [An import recorded its files for a table that had been replaced](bug-V221-table-replaced-during-import.md) | fixed | `tests/cluster/transfer/test_import_objects.py::test_refuses_a_table_that_is_replaced_between_batches` |
+| V222 | [An import loaded its files again into a restored table](bug-V222-import-into-restored-table.md) | fixed | `tests/cluster/transfer/test_import_objects.py::test_refuses_files_whose_rows_a_restored_table_has` |
 | V51 | [A successor with stalled snapshot writes kept the lease for minutes](bug-V51-stalled-snapshot-keeps-lease.md) | fixed | `tests/faults/test_commit_replacement.py::test_successor_that_cannot_write_a_checkpoint_is_replaced` |
 | V52 | [A stalled truncation blocked commits after a short expiry of the lease](bug-V52-truncation-blocks-commits.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::stalled_truncation_does_not_delay_the_checkpoint_of_a_contested_slot` |
 | V53 | [Throttling by KMS no longer lowered the read rate](bug-V53-kms-throttling-keeps-read-rate.md) | fixed | `tests/unit/object_store/admission_control_test.cpp::reports_throttling_with_status_400` |

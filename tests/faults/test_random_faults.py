@@ -5,10 +5,16 @@ import os
 import pytest
 from faults.fault_schedule import SERVER_OPTIONS, FaultSchedule
 from faults.fault_steps import wait_for_collection
+from support.waiting import wait_until
 
 FIRST_SEED = int(os.environ.get("FENCELINE_FAULT_SEED", 1))
 SEED_COUNT = int(os.environ.get("FENCELINE_FAULT_SEED_COUNT", 1))
 FAULT_COUNT = int(os.environ.get("FENCELINE_FAULT_COUNT", 20))
+
+
+def has_each_metadata_kind(store):
+    request_counts = store.get_statistics()["requests_by_class"]["candidate"]
+    return all(request_counts[kind]["PUT"] for kind in ("map", "manifest", "index"))
 
 
 @pytest.mark.timeout(300 + 10 * FAULT_COUNT)
@@ -22,6 +28,8 @@ def test_random_faults_break_no_promise(start_workload, seed, history_retention)
     workload = start_workload(*options, candidates=3, replicas=2)
     workload.generator.seed(seed)
     workload.start_extended()
+    # Only some of the random changes write a separate manifest.
+    wait_until(lambda: has_each_metadata_kind(workload.cluster.store), timeout_s=240)
     workload.cluster.store.set_profile("s3" if seed % 4 == 0 else "fast")
     schedule = FaultSchedule(workload, seed)
     schedule.run_faults(FAULT_COUNT)
@@ -29,8 +37,6 @@ def test_random_faults_break_no_promise(start_workload, seed, history_retention)
     workload.wait_for_changes()
     workload.check_history()
     wait_for_collection(workload.cluster)
-    request_counts = workload.cluster.store.get_statistics()["requests_by_class"]["candidate"]
-    assert all(request_counts[kind]["PUT"] for kind in ("map", "manifest", "index"))
 
     figures = {
         "faults": schedule.fault_counts.total(),
