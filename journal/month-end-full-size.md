@@ -55,5 +55,6 @@ the manual tells applications to cancel the unsent one. It now does so. After 12
 
 - The exchange of the newest month at the peak costs 225 to 300 ms without any fault. Lookups of staged data take twice the CPU time.
 - I/O threads wait for a core as long as they run, although cores are idle. Separate machines would show how much of the p99 that is.
+- For a canceled first attempt, the healthy replicas' figure has an estimated wait, which cannot be slow or refused. The report does not count those attempts yet, so that figure may be too good. The figure of all clients is exact.
 - One replica was missing after the warm-up of the run with 493 ms, and its log was not kept. That build lacked the fixes of two crashes, `71f8faa` and `dbe5358`. Three later runs lost none.
 - The store throttled 128 to 658 requests in the first seconds of three base phases, twice a write of the lease too.

@@ -146,7 +146,10 @@ std::optional<SharedBytes> ResidentStore::read_piece(const StoredPiece& piece, B
 std::optional<std::string> ResidentStore::read_file(const StoredPiece& piece, ByteRange range,
                                                     bool may_block) {
   const PieceReadMode mode = files_.get_mode();
-  if (!may_block && mode != PieceReadMode::kDirect) {
+  // Other pieces are read once into memory, so an open file would only hide their deletion.
+  const bool is_read_often =
+      piece.id.kind == PieceKind::kPacked || piece.id.object.kind == ObjectKind::kIndex;
+  if (!may_block && is_read_often && mode != PieceReadMode::kDirect) {
     const std::shared_ptr<const File> file = open_piece(piece);
     if (!file) return std::nullopt;
     return file->read(range.offset, range.length, mode == PieceReadMode::kMemory);
@@ -154,7 +157,7 @@ std::optional<std::string> ResidentStore::read_file(const StoredPiece& piece, By
   // Only io_uring reads the descriptors that have O_DIRECT.
   if (!may_block && piece.id.kind == PieceKind::kPacked) return std::nullopt;
   return File::open_existing(get_path(piece.id), may_block)
-      .read(range.offset, range.length, may_block);
+      .read(range.offset, range.length, may_block || mode == PieceReadMode::kMemory);
 }
 
 std::shared_ptr<const File> ResidentStore::open_piece(const StoredPiece& piece) {

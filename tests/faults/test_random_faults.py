@@ -1,20 +1,30 @@
 """Checks the history of clients under a random schedule. docs/guarantees.md has the long run."""
 
+import operator
 import os
 
 import pytest
 from faults.fault_schedule import SERVER_OPTIONS, FaultSchedule
 from faults.fault_steps import wait_for_collection
-from support.waiting import wait_until
 
 FIRST_SEED = int(os.environ.get("FENCELINE_FAULT_SEED", 1))
 SEED_COUNT = int(os.environ.get("FENCELINE_FAULT_SEED_COUNT", 1))
 FAULT_COUNT = int(os.environ.get("FENCELINE_FAULT_COUNT", 20))
 
 
-def has_each_metadata_kind(store):
+def count_metadata_uploads(store):
     request_counts = store.get_statistics()["requests_by_class"]["candidate"]
-    return all(request_counts[kind]["PUT"] for kind in ("map", "manifest", "index"))
+    return [request_counts[kind]["PUT"] for kind in ("map", "manifest", "index")]
+
+
+def run_covering_faults(schedule):
+    """Continues the faults until the random changes have uploaded each kind of metadata."""
+    initial_counts = count_metadata_uploads(schedule.store)
+    for fault_count in range(FAULT_COUNT, FAULT_COUNT + 120, 5):
+        schedule.run_faults(fault_count)
+        if all(map(operator.gt, count_metadata_uploads(schedule.store), initial_counts)):
+            return
+    pytest.fail("a kind of metadata was not uploaded during the faults")
 
 
 @pytest.mark.timeout(300 + 10 * FAULT_COUNT)
@@ -28,11 +38,9 @@ def test_random_faults_break_no_promise(start_workload, seed, history_retention)
     workload = start_workload(*options, candidates=3, replicas=2)
     workload.generator.seed(seed)
     workload.start_extended()
-    # Only some of the random changes write a separate manifest.
-    wait_until(lambda: has_each_metadata_kind(workload.cluster.store), timeout_s=240)
     workload.cluster.store.set_profile("s3" if seed % 4 == 0 else "fast")
     schedule = FaultSchedule(workload, seed)
-    schedule.run_faults(FAULT_COUNT)
+    run_covering_faults(schedule)
     workload.cluster.store.set_profile("fast")
     workload.wait_for_changes()
     workload.check_history()
