@@ -81,6 +81,8 @@ def list_fault_figures(report: Report) -> list[Figure]:
     clients = report["availability"]["all_replicas"]
     rows = (
         ("Healthy replicas: lookups refused once", healthy["retried"], 0),
+        # Any of these might have been refused. The next row counts each as a query timeout.
+        ("Healthy replicas: attempts canceled before sending", healthy["canceled"], 0),
         ("Healthy replicas: p99 of the worst second, ms", healthy["worst_second_p99_ms"], 100),
         ("All clients: p99 of the worst 10 s, ms", clients["worst_10s_p99_ms"], 75),
         ("All clients: p99 of the worst second, ms", clients["worst_second_p99_ms"], 250),

@@ -1,9 +1,11 @@
 """Runs the profile month-end and the zone faults of fenceline-bench, at a reduced size."""
 
+import itertools
 import json
 import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -108,6 +110,40 @@ def test_applies_a_correction_once_when_its_outcome_is_unknown(cluster):
     )
 
 
+@pytest.mark.uninstrumented(reason="replicas must keep up")
+def test_counts_a_canceled_attempt_as_a_timeout_of_its_replica(start_cluster):
+    cluster = start_cluster(replicas=2)
+    get_report("load", f"--cluster-dir={cluster.directory}", *DATA_OPTIONS)
+    is_blocked, is_released = threading.Event(), threading.Event()
+    message_counter = itertools.count()
+
+    def block_first_lookup(data):
+        if b"account_id = $" in data:
+            is_blocked.set()
+            is_released.wait(timeout=60)
+        return data
+
+    def release_after_40_messages(data):
+        if is_blocked.is_set() and next(message_counter) == 40:
+            is_released.set()
+        return data
+
+    with (
+        start_rewriting_proxy(cluster.dsns["replica-1"], block_first_lookup) as blocked_dsn,
+        start_rewriting_proxy(cluster.dsns["replica-2"], release_after_40_messages) as other_dsn,
+    ):
+        report = get_report(
+            *("run", "--seed=2", "--primary-dsn", cluster.dsns["candidate-1"]),
+            *("--replica-dsn", blocked_dsn, "--replica-dsn", other_dsn),
+            *(option for option in RUN_OPTIONS if not option.startswith(("--warm-up", "--conn"))),
+            *("--warm-up-queries=0", "--connections=1", "--silence-timeout=60"),
+        )
+    healthy = report["availability"]["healthy_replicas"]
+    assert healthy["canceled"] > 0
+    assert healthy["worst_second_p99_ms"] >= 30_000
+    assert report["availability"]["all_replicas"]["worst_second_p99_ms"] < 30_000
+
+
 @pytest.mark.uninstrumented(reason="a takeover must happen in real time")
 @pytest.mark.parametrize(
     ("profile", "fault", "options"),
@@ -167,6 +203,6 @@ def test_script_prints_each_target_beside_its_figure(tmp_path):
         text=True,
     )
     rows = [line.split() for line in output.splitlines() if line.endswith(("met", "MISSED"))]
-    assert [row[0] for row in rows if row[0].startswith("T")] == ["T1"] * 3 + ["T3"] + ["T5"] * 4
+    assert [row[0] for row in rows if row[0].startswith("T")] == ["T1"] * 3 + ["T3"] + ["T5"] * 5
     assert "Workload Warm-up queries omitted 9999800 <= 0 MISSED".split() in rows
     assert "Workload Faults that did not occur under load 0 <= 0 met".split() in rows

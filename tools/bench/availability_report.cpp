@@ -18,7 +18,8 @@ class WaitSeries {
         second_count_((end_time - start_time) / 1s) {}
 
   /// Call in the order of arrival.
-  void add_lookup(TimePoint arrival_time, float wait_ms, bool is_retried, bool is_answered) {
+  void add_lookup(TimePoint arrival_time, float wait_ms, bool is_retried, bool is_answered,
+                  bool is_canceled) {
     second_offsets_.resize((arrival_time - start_time_) / 1s + 1, waits_ms_.size());
     waits_ms_.push_back(wait_ms);
     if (arrival_time < normal_end_time_) {
@@ -26,6 +27,7 @@ class WaitSeries {
     } else {
       retried_count_ += is_retried;
       unanswered_count_ += !is_answered;
+      canceled_count_ += is_canceled;
     }
   }
 
@@ -41,6 +43,7 @@ class WaitSeries {
     return {{"lookups", waits_ms_.size() - normal_count_},
             {"retried", retried_count_},
             {"unanswered", unanswered_count_},
+            {"canceled", canceled_count_},
             {"normal_p99_ms", normal_p99},
             {"worst_second", worst_second - second_p99s.begin()},
             {"worst_second_p99_ms", worst_second == second_p99s.end() ? 0 : *worst_second},
@@ -107,6 +110,7 @@ class WaitSeries {
   std::size_t normal_count_ = 0;
   std::size_t retried_count_ = 0;
   std::size_t unanswered_count_ = 0;
+  std::size_t canceled_count_ = 0;
 };
 
 }  // namespace
@@ -121,11 +125,12 @@ Json summarize_availability(std::span<const Sample> samples,
     const bool is_answered = sample.outcome == Outcome::kAnswered;
     const bool is_retried = sample.retry_count > 0 || sample.outcome == Outcome::kRefused;
     if (!std::ranges::contains(faulty_replicas, sample.first_replica + 1U)) {
-      healthy.add_lookup(sample.arrival_time, sample.wait_ms, is_retried, is_answered);
+      healthy.add_lookup(sample.arrival_time, sample.wait_ms, is_retried, is_answered,
+                         sample.is_canceled);
     }
     all.add_lookup(sample.arrival_time, sample.get_first_answer_wait_ms(),
                    is_retried || sample.has_refused_duplicate,
-                   is_answered || std::isfinite(sample.resent_wait_ms));
+                   is_answered || std::isfinite(sample.resent_wait_ms), sample.is_canceled);
   }
   return {{"healthy_replicas", healthy.summarize_series()},
           {"all_replicas", all.summarize_series()}};

@@ -34,7 +34,6 @@ struct ReadLoad::ResendState {
   bool has_outcome = false;
   /// By either of them. The other one is then not sent if it still waits for a connection.
   bool is_answered = false;
-  Duration duplicate_round_trip{};
   /// Exists once the duplicate is sent.
   std::optional<Event> duplicate_end;
 };
@@ -225,11 +224,8 @@ Task<> ReadLoad::execute_query(Worker& worker, Query query, TimePoint arrival_ti
         statement, deadline, execution, state->is_answered);
     state->is_answered |= rows.has_value();
     if (rows) break;
-    if (rows.error().code == ErrorCode::kQueryCanceled) {
-      // The healthy replicas' figure needs an estimate of its wait.
-      execution.receive_time += state->duplicate_round_trip;
-      break;
-    }
+    sample.is_canceled = rows.error().code == ErrorCode::kQueryCanceled;
+    if (sample.is_canceled) break;
     if (!is_retryable(rows.error()) || execution.receive_time > retry_deadline) {
       sample.outcome = is_retryable(rows.error()) ? Outcome::kRefused : Outcome::kFailed;
       record_error(sample.outcome, query, rows.error());
@@ -237,11 +233,14 @@ Task<> ReadLoad::execute_query(Worker& worker, Query query, TimePoint arrival_ti
     }
     const Duration retry_delay = compute_retry_delay(sample.retry_count++);
     // A refusal is retried in any case, because the healthy replicas' figure ignores duplicates.
-    if (rows.error().code == ErrorCode::kConnectionFailure && std::isfinite(sample.resent_wait_ms))
-      break;
+    sample.is_canceled =
+        rows.error().code == ErrorCode::kConnectionFailure && std::isfinite(sample.resent_wait_ms);
+    if (sample.is_canceled) break;
     co_await sleep_for(retry_delay);
   }
-  sample.wait_ms = convert_to_milliseconds(execution.receive_time - arrival_time);
+  const TimePoint end_time = sample.is_canceled ? std::max(retry_deadline, execution.receive_time)
+                                                : execution.receive_time;
+  sample.wait_ms = convert_to_milliseconds(end_time - arrival_time);
   state->has_outcome = true;
   if (rows && query.kind != QueryKind::kReport) checker_.check_answer(execution, *rows);
   if (state->duplicate_end) co_await state->duplicate_end->wait();
@@ -290,7 +289,6 @@ Task<> ReadLoad::execute_duplicate(Worker& worker, std::shared_ptr<ResendState> 
         statement, deadline, execution, state->is_answered);
     if (rows) {
       state->is_answered = true;
-      state->duplicate_round_trip = execution.receive_time - execution.send_time;
       sample.resent_wait_ms = convert_to_milliseconds(execution.receive_time - sample.arrival_time);
       checker_.check_answer(execution, *rows);
       break;

@@ -38,6 +38,9 @@ struct Sample {
   /// The index of the replica that got the first attempt; kNoReplica if there was no attempt.
   std::uint16_t first_replica = kNoReplica;
   bool has_refused_duplicate = false;
+  /// The duplicate's answer canceled an attempt or a retry that was not yet sent. Its wait is
+  /// unknown, so `wait_ms` is at least the query timeout, and each percentile is an upper bound.
+  bool is_canceled = false;
   /// Until the answer to the duplicate in another zone, if there was one.
   float resent_wait_ms = std::numeric_limits<float>::infinity();
   /// The part of the wait before the client's thread started the query.

@@ -97,9 +97,11 @@ void print_month_end_figures(const Json& report) {
 
 void print_availability(std::string_view label, const Json& lookups) {
   const auto get = [&](const char* pointer) { return get_number(lookups, pointer); };
-  print_figure(label, "{:.1f} ms in a second, {:.1f} in 10 s, {:.1f} in a minute; {:.0f} retried",
-               get("/worst_second_p99_ms"), get("/worst_10s_p99_ms"), get("/worst_minute_p99_ms"),
-               get("/retried"));
+  print_figure(
+      label,
+      "{:.1f} ms in a second, {:.1f} in 10 s, {:.1f} in a minute; {:.0f} retried, {:.0f} canceled",
+      get("/worst_second_p99_ms"), get("/worst_10s_p99_ms"), get("/worst_minute_p99_ms"),
+      get("/retried"), get("/canceled"));
 }
 
 }  // namespace
