@@ -152,11 +152,11 @@ a partition with several manifests, and therefore their merging.
 
 | Run | Commit | Takeovers | Recorded reads | Acknowledged changes | Benchmark queries | Violations |
 |---|---|---|---|---|---|---|
-| The schedule of [guarantees.md](../docs/guarantees.md#on-separate-machines), as a rehearsal | `7811e9b` | 16 | 5,833 | 1,796 | 215,125 | 0 |
+| The schedule of [guarantees.md](earlier-runs.md#on-separate-machines), as a rehearsal | `7811e9b` | 16 | 5,833 | 1,796 | 215,125 | 0 |
 | The same | `edf67d8` | 14 | 6,283 | 1,812 | 169,180 | 0 |
 
 During the rehearsal's load, `fenceline verify` reported one missing object, and none afterwards. It had
-outlasted the retention of 2 s, which [operations.md](../docs/operations.md#checking-and-restoring-a-bucket)
+outlasted the retention of 2 s, which [operations.md](../docs/recovery.md)
 rules out. The second run began with an empty log at epoch 19, probably because a candidate of the rehearsal
 wrote its lease after the bucket was emptied.
 

@@ -1,6 +1,6 @@
 # Promises
 
-This list is model-written from the brief and the documents; a source's lower-case `.md` file is in `docs/`, and long headings are shortened.
+This list is model-written from the brief and the documents; a source's lower-case `.md` file was in `docs/` when the promise was made, and long headings are shortened.
 
 In each table, release 1's promises (`2fe5d90`) come first, with that release's headings. They end at BRF-7, DUR-11, ERR-8, TKO-17, CCH-9, TXN-9, SQL-11, DDL-7, CPY-13, CLI-5, SEC-10, LIM-7, OPS-16, MON-5, EMU-7. Later rows are additions since then, and name the promise that they change.
 
@@ -356,6 +356,20 @@ Weaker than release 1:
 22. CPY-8: files with an unquoted `NULL`, `NA` or `\N`, doubled backslashes or blank rows now need options (CHANGELOG.md).
 23. CLI-2: under REPEATABLE READ the catalogs no longer show the transaction's snapshot (clients.md). P3 requires this.
 24. README.md claims tests with up to 200 replicas, but that load last ran on release 1, whose pool is replaced (performance.md: 200 replicas).
+
+What became of them:
+
+| Item | Outcome |
+|---|---|
+| 15 | `--max-staleness 0` restores it. CHANGELOG.md has the reason and that step |
+| 16 | The factor of 2.5 is restored. CHANGELOG.md has the reason and the step for the user's share and the 64 MiB |
+| 17 | The fill precedes lookups only in an overload, apart from a guaranteed 5%, and no lookup is refused while lookups fit the limit. CHANGELOG.md has the reasons, with `--warm-cache=false` and `--hedge-share 0` |
+| 18 | Stated again in caching.md. `moves_ownership_only_to_node_that_joins` tests it for hashed data. For planned data, `moves_little_more_than_its_share_to_a_joining_member` allows twice the share, and CHANGELOG.md has the reason |
+| 19 | Such prefixes open again, with percent escapes (configuration.md). CHANGELOG.md has the step for `#` and `?` |
+| 20, 22 | CHANGELOG.md has the reasons and the steps |
+| 21 | Most forms work again ([Q41](bug-Q41-newly-refused-forms.md)). CHANGELOG.md has the reason and the steps for the rest |
+| 23 | CHANGELOG.md has the reason, and `LOCK TABLE` in a read-only transaction restores it |
+| 24 | The claim is removed |
 
 Defects that are documented instead of fixed:
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks that module dependencies point one way.
 
-A module links only modules above it in the table of docs/architecture.md, and includes only
+A module links only modules above it in docs/internals/architecture.md, and includes only
 headers of the modules that it links, directly or through their PUBLIC dependencies.
 The emulator and the load generator include only `common`, so that they share no defect with
 the code that they check. Only `sql/engine` includes DuckDB's headers.
@@ -16,7 +16,12 @@ INCLUDE_PATTERN = re.compile(r'^(?:#include|import) "([^"]+)"', re.MULTILINE)
 
 
 def read_module_order(root: Path) -> list[str]:
-    section = (root / "docs/architecture.md").read_text().split("## Modules")[1].split("\n## ")[0]
+    section = (
+        (root / "docs/internals/architecture.md")
+        .read_text()
+        .split("## Modules")[1]
+        .split("\n## ")[0]
+    )
     cells = [line.split("|")[1] for line in section.splitlines() if line.startswith("| `")]
     return [module for cell in cells for module in re.findall(r"`(.+?)`", cell)]
 
@@ -44,7 +49,7 @@ def find_violations(root: Path) -> Iterator[str]:
     order = read_module_order(root)
     dependencies = read_link_dependencies(root)
     if unmatched := dependencies.keys() ^ set(order):
-        yield f"docs/architecture.md and src/ disagree on the modules {sorted(unmatched)}"
+        yield f"docs/internals/architecture.md and src/ disagree on the modules {sorted(unmatched)}"
         return
     exported: dict[str, set[str]] = {}
     for module in order:
@@ -52,7 +57,7 @@ def find_violations(root: Path) -> Iterator[str]:
         public = {module}
         for dependency, scope in dependencies[module].items():
             if dependency not in exported:
-                yield f"{module} links {dependency}, which is below it in docs/architecture.md"
+                yield f"{module} links {dependency}, a later module in docs/internals/architecture.md"
             visible |= exported.get(dependency, set())
             if scope == "PUBLIC":
                 public |= exported.get(dependency, set())

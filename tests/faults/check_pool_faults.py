@@ -1,6 +1,6 @@
 """Checks the history of clients while the members of a pool in three zones fail, join and drain.
 
-It takes minutes, so pytest runs it only if it is named. docs/guarantees.md has the command.
+It takes minutes, so pytest runs it only if it is named. See docs/internals/testing.md.
 """
 
 import bisect

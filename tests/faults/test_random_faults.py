@@ -1,4 +1,4 @@
-"""Checks the history of clients under a random schedule. docs/guarantees.md has the long run."""
+"""Checks the history of clients under a random schedule. See docs/internals/testing.md."""
 
 import operator
 import os

@@ -255,7 +255,7 @@ def test_running_servers_exit_when_the_bucket_is_restored(start_database, is_emp
 
 @pytest.mark.uninstrumented(reason="waits for the listing delay")
 def test_documented_restore_in_place_deletes_the_newest_slots(start_database):
-    page = " ".join((ROOT_DIRECTORY / "docs/operations.md").read_text().split())
+    page = " ".join((ROOT_DIRECTORY / "docs/recovery.md").read_text().split())
     steps = re.search(r"To restore a backup in place(.*?)delete every key", page)[1]
     wait_duration_s = sum(map(int, re.findall(r"wait .*?(\d+) s\b", steps)))
     database = start_database()

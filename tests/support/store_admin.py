@@ -5,7 +5,7 @@ import urllib.request
 
 
 class StoreAdmin:
-    """The calls under `admin_url`, which docs/store-emulator.md describes."""
+    """The calls under `admin_url`, which docs/internals/store-emulator.md describes."""
 
     def __init__(self, admin_url):
         self.admin_url = admin_url
