@@ -57,7 +57,7 @@ def find_violations(root: Path) -> Iterator[str]:
         public = {module}
         for dependency, scope in dependencies[module].items():
             if dependency not in exported:
-                yield f"{module} links {dependency}, a later module in docs/internals/architecture.md"
+                yield f"{module} links {dependency}, below it in docs/internals/architecture.md"
             visible |= exported.get(dependency, set())
             if scope == "PUBLIC":
                 public |= exported.get(dependency, set())
