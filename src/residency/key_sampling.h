@@ -12,4 +12,10 @@ namespace fenceline {
 Task<Result<std::vector<KeySample>>> read_key_samples(CacheReader cache, ObjectReference version,
                                                       KeySampleRequest request);
 
+/// Returns those of `prefixes` with which no primary key of the table begins. Reads with spare
+/// store quota.
+Task<Result<std::vector<EncodedKey>>> find_unused_prefixes(CacheReader cache,
+                                                           ObjectReference version,
+                                                           std::vector<EncodedKey> prefixes);
+
 }  // namespace fenceline

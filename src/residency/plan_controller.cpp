@@ -5,6 +5,7 @@
 
 #include "common/concurrency.h"
 #include "common/metrics.h"
+#include "log/history_format.pb.h"
 #include "residency/column_sampling.h"
 #include "residency/key_sampling.h"
 #include "residency/range_handover.h"
@@ -216,6 +217,7 @@ void PlanController::publish_state(MemberStates members, TimePoint listing_time)
 Task<> PlanController::run_table_reads() {
   for (;; co_await sleep_for(kTickInterval)) {
     if (term_) co_await layout_tracker_.update_layouts();
+    if (term_ && term_->target_plan) co_await remove_erased_split_keys();
     if (!term_) continue;
     std::vector<KeySampleRequest> requests = std::exchange(term_->key_sample_requests, {});
     std::ignore = co_await run_concurrently(
@@ -233,6 +235,40 @@ std::optional<ObjectReference> PlanController::find_table_version(TableId id) co
   const std::shared_ptr<const CatalogSnapshot> snapshot = services_.catalog.get_snapshot();
   const TableEntry* entry = snapshot->find_table(id);
   return entry != nullptr ? std::optional(entry->version) : std::nullopt;
+}
+
+Task<> PlanController::remove_erased_split_keys() {
+  std::deque<TableId>& unchecked = term_->unchecked_tables;
+  const std::uint64_t purge_count = services_.catalog.get_history()->index->purge_count();
+  if (std::exchange(term_->purge_count, purge_count) != purge_count) {
+    term_->planner.discard_key_samples();
+    for (const auto& [id, table] : term_->target_plan->tables) {
+      if (table->ranges.size() > 1 && !std::ranges::contains(unchecked, id))
+        unchecked.push_back(id);
+    }
+  }
+  // A few tables in each round, so that the layouts stay current.
+  std::vector<TableId> tables;
+  for (; !unchecked.empty() && tables.size() < kMaxConcurrentSampleRequests; unchecked.pop_front())
+    tables.push_back(unchecked.front());
+  std::ignore =
+      co_await run_concurrently(tables.size(), kMaxConcurrentSampleRequests,
+                                [&](std::size_t index) { return check_split_keys(tables[index]); });
+}
+
+Task<Status> PlanController::check_split_keys(TableId id) {
+  const std::optional<ObjectReference> version = find_table_version(id);
+  if (!version || !term_) co_return Status();
+  auto keys =
+      co_await find_unused_prefixes(services_.cache, *version, term_->planner.list_split_keys(id));
+  if (!term_) co_return Status();
+  if (!keys) {
+    term_->unchecked_tables.push_back(id);
+  } else if (!keys->empty()) {
+    term_->planner.remove_split_keys(id, *std::move(keys));
+    term_->has_new_samples = true;
+  }
+  co_return Status();
 }
 
 /// Ignores a failed read: the next plan repeats the request.

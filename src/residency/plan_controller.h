@@ -63,6 +63,9 @@ class PlanController {
     bool is_popularity_seeded = false;
     std::vector<KeySampleRequest> key_sample_requests;
     std::vector<TableId> column_size_requests;
+    /// The purges of history so far, and the tables whose split keys were not checked since.
+    std::uint64_t purge_count = 0;
+    std::deque<TableId> unchecked_tables;
     /// What the last plan was made from.
     std::shared_ptr<const TableLayouts> planned_layouts;
     std::vector<PlannerMember> planned_members;
@@ -82,6 +85,10 @@ class PlanController {
   void update_handovers(const MemberStates& members);
   void install_plan(std::shared_ptr<const ResidencyPlan> plan);
   void publish_state(MemberStates members, TimePoint listing_time);
+  /// A split key is the prefix of a row's key, so the saved plan would keep an erased value. After
+  /// each purge, this removes those that no row has. A new primary repeats that.
+  Task<> remove_erased_split_keys();
+  Task<Status> check_split_keys(TableId id);
   Task<Status> answer_sample_request(KeySampleRequest request);
   Task<Status> answer_column_size_request(TableId id);
   std::optional<ObjectReference> find_table_version(TableId id) const;

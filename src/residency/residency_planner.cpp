@@ -119,6 +119,15 @@ void ResidencyPlanner::set_column_sizes(TableId table, std::vector<ColumnSize> s
   measured_columns_.insert_or_assign(table, MeasuredColumns{std::move(sizes)});
 }
 
+std::vector<EncodedKey> ResidencyPlanner::list_split_keys(TableId table) const {
+  return plan_->get_table_plan(table)->ranges | std::views::drop(1) |
+         std::views::transform(&OwnedRange::lower_key) | std::ranges::to<std::vector>();
+}
+
+void ResidencyPlanner::remove_split_keys(TableId table, std::vector<EncodedKey> keys) {
+  removed_split_keys_[table] = std::move(keys);
+}
+
 PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
                                        const PopularityModel& popularity) const {
   const std::vector<float> read_shares = popularity.estimate_read_shares(tables);
@@ -131,6 +140,11 @@ PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
   for (const auto& [id, layout] : tables) {
     const std::shared_ptr<const TablePlan> plan = plan_->get_table_plan(id);
     TableDraft table{.id = id, .layout = layout.get(), .ranges = plan->ranges};
+    if (const auto keys = removed_split_keys_.find(id); keys != removed_split_keys_.end()) {
+      std::erase_if(table.ranges, [&](const OwnedRange& range) {
+        return std::ranges::contains(keys->second, range.lower_key);
+      });
+    }
     if (const auto measured = measured_columns_.find(id); measured != measured_columns_.end()) {
       table.column_sizes = measured->second.sizes;
       table.narrow_columns = select_narrow_columns(popularity.estimate_column_shares(id),
@@ -215,6 +229,7 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
   }
   std::erase_if(sampled_keys_, [&](const auto& entry) { return !tables.contains(entry.first); });
   PlanDraft draft = make_draft(tables, popularity);
+  removed_split_keys_.clear();
   TargetSelection selection(draft, owners, options_);
   if (now >= next_forecast_time_) {
     forecast_ = selection.forecast_capacities();

@@ -44,6 +44,12 @@ class ResidencyPlanner {
   /// Answers a KeySampleRequest. `samples` may be in any order, and fewer than requested.
   void set_key_samples(TableId table, std::vector<KeySample> samples);
   void set_column_sizes(TableId table, std::vector<ColumnSize> sizes);
+  /// Makes the next plan request new samples before it splits a range.
+  void discard_key_samples() { sampled_keys_.clear(); }
+  /// Returns the lower keys of the table's ranges, except that of the first.
+  std::vector<EncodedKey> list_split_keys(TableId table) const;
+  /// Makes the next plan merge each range that begins at one of `keys` into its predecessor.
+  void remove_split_keys(TableId table, std::vector<EncodedKey> keys);
 
   /// `members` are the replicas that are connected now. Without any that is not draining, the plan
   /// stays unchanged until the grace period of the others ends, and then uses the draining ones.
@@ -100,6 +106,8 @@ class ResidencyPlanner {
   std::map<MemberId, KnownMember> members_;
   std::map<TableId, SampledKeys> sampled_keys_;
   std::map<TableId, MeasuredColumns> measured_columns_;
+  /// `restore_plan` can replace `plan_` before the next plan applies these.
+  std::map<TableId, std::vector<EncodedKey>> removed_split_keys_;
 };
 
 }  // namespace fenceline

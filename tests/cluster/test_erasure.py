@@ -18,6 +18,7 @@ KEY_SECRET = "erased-login"
 INDEXED_SECRET = "erased@example.com"
 DROPPED_SECRET = "erased-former-address"
 SECRETS = {KEY_SECRET, INDEXED_SECRET, DROPPED_SECRET}
+KEPT_LOGIN = "kept-login"
 MAX_FRAME_SIZE = 8 << 20
 
 
@@ -29,7 +30,7 @@ def run_runbook(cluster, heading, *options):
     return result.stdout
 
 
-def find_secrets(content):
+def find_secrets(content, secrets=SECRETS):
     """Also searches each Zstandard frame, in which blocks, manifests and indexes hold text."""
     zstd = ctypes.CDLL(REFERENCE_BIN_DIRECTORY.parent / "lib/libzstd.so.1")
     zstd.ZSTD_findFrameCompressedSize.restype = zstd.ZSTD_decompress.restype = ctypes.c_ssize_t
@@ -42,7 +43,7 @@ def find_secrets(content):
             buffer, ctypes.c_size_t(MAX_FRAME_SIZE), frame, ctypes.c_size_t(frame_size)
         )
         parts.append(buffer[: max(size, 0)])
-    return {secret for secret in SECRETS for part in parts if secret.encode() in part}
+    return {secret for secret in secrets for part in parts if secret.encode() in part}
 
 
 def find_stored_secrets(store):
@@ -53,6 +54,13 @@ def find_stored_secrets(store):
             body = store.s3.get_object(Bucket=BUCKET, Key=f"{store.prefix}/{key}")["Body"]
             found |= {(secret, Path(key).suffix) for secret in find_secrets(body.read())}
     return found
+
+
+def find_split_logins(store):
+    with contextlib.suppress(store.s3.exceptions.NoSuchKey):
+        body = store.s3.get_object(Bucket=BUCKET, Key=f"{store.prefix}/residency-plan")["Body"]
+        return find_secrets(body.read(), {KEY_SECRET, KEPT_LOGIN})
+    return None
 
 
 def find_cached_secrets(cluster, name):
@@ -129,6 +137,26 @@ def test_the_runbook_erases_a_key_an_indexed_value_and_a_dropped_column(start_cl
         assert writer.execute(query).fetchall() == expected != []
     cluster.wait_for_collection()
     parse_report(backup.run_offline_command("verify"))
+
+
+def test_an_erased_key_leaves_the_split_keys_of_the_residency_plan(start_cluster):
+    cluster = start_cluster("--retention=0s", "--history-retention=168h", replicas=2)
+    source = Backup(cluster, "database")
+    query = "SELECT login, count(*) FROM customers GROUP BY login ORDER BY login"
+    with cluster.connect() as writer:
+        writer.execute(
+            f"""CREATE TABLE customers (login text, id int, email text, note text,
+                PRIMARY KEY (login, id));
+            INSERT INTO customers SELECT login, n, email, md5(login || n) || md5(n || login)
+            FROM (VALUES ('{KEY_SECRET}', '{INDEXED_SECRET}'), ('{KEPT_LOGIN}', '')) c (login, email),
+                generate_series(1, 50000) n"""
+        )
+        wait_until(lambda: find_split_logins(source) == {KEY_SECRET, KEPT_LOGIN})
+        run_runbook(cluster, "Erase a value")
+        wait_until(lambda: find_split_logins(source) == {KEPT_LOGIN})
+        wait_until(lambda: not any(find_cached_secrets(cluster, name) for name in cluster.dsns))
+        with cluster.connect_after(writer) as reader:
+            assert reader.execute(query).fetchall() == [(KEPT_LOGIN, 50000)]
 
 
 @pytest.mark.emulator
