@@ -773,6 +773,26 @@ def test_accepted_loss_drops_a_table_without_its_version_and_replaces_a_fence(st
         assert connection.execute("SELECT count(*) FROM fenceline.tables").fetchone() == (1,)
 
 
+def test_dependents_of_a_dropped_table_can_be_removed(start_database):
+    database = start_database()
+    intact_keys = database.deployment.list_keys("objects/")
+    with database.deployment.connect() as connection:
+        connection.execute("CREATE TABLE lost (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)")
+        objects = database.read_objects(database.deployment.list_keys("objects/") - intact_keys)
+        connection.execute("ALTER TABLE notes ADD FOREIGN KEY (id) REFERENCES lost")
+    database.stop_primary()
+    database.delete_objects(key for key, body in objects.items() if b"lost_pkey" in body)
+    database.reincarnate(database.run_reincarnation().stderr.split()[-1])
+    primary = database.start_candidate()
+    with pytest.raises(psycopg.errors.UndefinedTable, match="notes_id_fkey.*drop the constraint"):
+        database.insert_notes([1])
+    with database.deployment.connect() as connection:
+        connection.execute("ALTER TABLE notes DROP CONSTRAINT notes_id_fkey")
+        connection.execute("DROP SEQUENCE lost_id_seq")
+    database.insert_notes([1])
+    assert database.read_notes(primary) == [1]
+
+
 def test_damaged_first_fence_prevents_no_start_and_is_replaced(start_database):
     database = start_database()
     database.insert_notes([1])

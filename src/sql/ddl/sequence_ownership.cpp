@@ -124,7 +124,9 @@ Task<Status> drop_relations(Environment& environment, std::set<TableId> relation
   for (const TableId id : relations) {
     CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment.context, id));
     if (const auto& sequence = relation.value().version->definition->sequence) {
-      if (sequence->is_identity && !relations.contains(sequence->owning_table)) {
+      // `fenceline reincarnate` drops a lost table without its sequences.
+      if (sequence->is_identity && !relations.contains(sequence->owning_table) &&
+          find_table_by_id(environment.context, sequence->owning_table) != nullptr) {
         co_return make_error(ErrorCode::kDependentObjectsStillExist,
                              "cannot drop sequence {} because an identity column requires it",
                              relation->entry.name.name);

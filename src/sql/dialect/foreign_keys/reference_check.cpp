@@ -140,6 +140,14 @@ Task<Result<TableState>> ReferenceCheck::read_referencing_table() {
 
 Task<Result<std::vector<EncodedKey>>> ReferenceCheck::lock_referenced_rows(
     std::vector<EncodedKey> keys) {
+  // DROP TABLE removes the key too, so no retry would succeed.
+  if (find_table_by_id(context_, key_.referenced_table) == nullptr &&
+      context_.catalog->get_snapshot()->find_table(key_.referenced_table) == nullptr) {
+    co_return make_error(ErrorCode::kUndefinedTable,
+                         "foreign key constraint \"{}\" refers to a table that `fenceline "
+                         "reincarnate` has dropped; drop the constraint",
+                         key_.name);
+  }
   while (true) {
     CO_ASSIGN_OR_RETURN(const TableState table,
                         co_await read_table(context_, key_.referenced_table));
