@@ -148,8 +148,8 @@ def test_an_erased_key_leaves_the_split_keys_of_the_residency_plan(start_cluster
             f"""CREATE TABLE customers (login text, id int, email text, note text,
                 PRIMARY KEY (login, id));
             INSERT INTO customers SELECT login, n, email, md5(login || n) || md5(n || login)
-            FROM (VALUES ('{KEY_SECRET}', '{INDEXED_SECRET}'), ('{KEPT_LOGIN}', '')) c (login, email),
-                generate_series(1, 50000) n"""
+            FROM (VALUES ('{KEY_SECRET}', '{INDEXED_SECRET}'), ('{KEPT_LOGIN}', ''))
+                c (login, email), generate_series(1, 50000) n"""
         )
         wait_until(lambda: find_split_logins(source) == {KEY_SECRET, KEPT_LOGIN})
         run_runbook(cluster, "Erase a value")
