@@ -7,6 +7,7 @@ import bisect
 import collections
 import contextlib
 import itertools
+import os
 import time
 
 import psycopg
@@ -28,8 +29,8 @@ POOL_OPTIONS = (
     f"--max-staleness={MAX_STALENESS}s",
 )
 ZONE_COUNT = 3
-INITIAL_REPLICA_COUNT = 4
-MAX_REPLICA_COUNT = 6
+INITIAL_REPLICA_COUNT = int(os.environ.get("FENCELINE_REPLICA_COUNT", 4))
+MAX_REPLICA_COUNT = INITIAL_REPLICA_COUNT + 2
 # Each must be positive on some server, which shows that the run reached its mechanism.
 REQUIRED_METRICS = (
     'fenceline_cache_slices_total{source="peer"}',

@@ -1,24 +1,37 @@
 """Checks the record of concurrent writers and readers while servers fail.
 
 Each transaction inserts a receipt. The final receipts decide the unknown outcomes, and every other
-table must then equal the effects of exactly those transactions.
+table must then equal the effects of exactly those transactions. A following backup is promoted at
+the end, and must equal the effects of the transactions up to its position.
 """
 
 import collections
+import contextlib
 import dataclasses
 import os
 import random
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from faults import constraint_statements
 from faults.fault_schedule import SERVER_OPTIONS, FaultSchedule
+from faults.fault_steps import count_takeovers
+from faults.test_backup_faults import create_backup
+from faults.workload import count_replica_writes
+from support.backup import parse_report
+from support.programs import BIN_DIRECTORY
+from support.store_emulator import StoreEmulator
 from support.waiting import wait_until
 
 FIRST_SEED = int(os.environ.get("FENCELINE_FAULT_SEED", 1))
 SEED_COUNT = int(os.environ.get("FENCELINE_FAULT_SEED_COUNT", 1))
 FAULT_COUNT = int(os.environ.get("FENCELINE_FAULT_COUNT", 20))
+REPLICA_COUNT = int(os.environ.get("FENCELINE_REPLICA_COUNT", 2))
+OPTIONS = ("--history-retention=3s", "--migration-interval=200ms", "--disk-cache=64MiB")
+DEFAULT_LISTING_DELAY_MS = 5000
 PARTITION_SIZE = 2500
 ACCOUNT_COUNT = 2 * PARTITION_SIZE
 LINE_COUNT = 3000
@@ -55,6 +68,8 @@ class Attempt:
     receipt: int
     # None if it is unknown.
     is_committed: bool | None = False
+    # Of an acknowledged commit, if its server has reported it.
+    lsn: int | None = None
     # By table and key.
     additions: dict = dataclasses.field(default_factory=dict)
     invoices: list = dataclasses.field(default_factory=list)
@@ -99,6 +114,37 @@ class Client:
             raise
         attempt.is_committed = True
         self.workload.acknowledged_receipts.append(attempt.receipt)
+        (attempt.lsn,) = self.fetch_row("SELECT fenceline_commit_lsn()")
+
+    def choose_past_version(self):
+        (lsn,) = self.fetch_row("SELECT fenceline_replay_lsn()")
+        lsn = max(self.workload.first_lsn, lsn - self.generator.randrange(60))
+        return f"FOR SYSTEM_VERSION AS OF {lsn}"
+
+    def try_constrained_change(self):
+        """Returns False if a constraint rejects it."""
+        sql = constraint_statements.generate_row_change(self.generator)
+        if self.generator.random() < 0.04:
+            past = self.choose_past_version()
+            sql = constraint_statements.generate_large_change(self.generator, past)
+        with contextlib.suppress(*constraint_statements.EXPECTED_ERRORS):
+            self.connection.execute(sql, prepare=False)
+            return True
+        return False
+
+    def change_constrained_tables(self, _):
+        if self.generator.random() < 0.3:
+            self.connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        for _ in range(self.generator.randint(1, 5)):
+            self.connection.execute("SAVEPOINT s")
+            if not self.try_constrained_change() or self.generator.random() < 0.15:
+                self.connection.execute("ROLLBACK TO s")
+
+    def run_constrained_changes(self):
+        self.try_constrained_change()
+        # A deferred check can fail the commit.
+        with contextlib.suppress(psycopg.errors.ForeignKeyViolation):
+            self.run_transaction([Client.change_constrained_tables])
 
     def transfer_amount(self, attempt):
         amount = self.generator.randint(1, 10**9)
@@ -145,9 +191,7 @@ class Client:
         )
 
     def change_structure(self, _):
-        (lsn,) = self.fetch_row("SELECT fenceline_replay_lsn()")
-        lsn = max(self.workload.first_lsn, lsn - self.generator.randrange(60))
-        past = f"FOR SYSTEM_VERSION AS OF {lsn}"
+        past = self.choose_past_version()
         scripts = [
             f"UPDATE accounts SET balance = balance WHERE id >= {PARTITION_SIZE}",
             f"""ALTER TABLE accounts DETACH PARTITION accounts_0; ALTER TABLE accounts
@@ -166,9 +210,16 @@ class Client:
         self.workload.is_stopping.wait(3)
         self.connection.execute(f"VACUUM FULL {self.generator.choice(['accounts', 'lines'])}")
         self.connection.execute("ALTER TABLE lines PURGE HISTORY")
+        self.workload.event_counts["purges"] += 1
+
+    def rebuild_index(self):
+        self.workload.is_stopping.wait(1)
+        self.connection.execute("DROP INDEX IF EXISTS by_customer")
+        self.connection.execute("CREATE INDEX CONCURRENTLY by_customer ON orders (customer)")
+        self.workload.event_counts["index_builds"] += 1
 
     def check_read(self):
-        self.workload.is_stopping.wait(0.02)
+        self.workload.is_stopping.wait(0.005 * REPLICA_COUNT)
         receipt = self.workload.acknowledged_receipts[-1]
         queries = [
             (f"SELECT count(*) FROM receipts WHERE receipt = {receipt}", (1,)),
@@ -177,6 +228,8 @@ class Client:
             ("SELECT count(*), sum(amount) FROM lines_1", (LINE_COUNT, 0)),
             ("SELECT count(*) - count(DISTINCT code) FROM invoices", (0,)),
         ]
+        if self.generator.random() < 0.5:
+            queries = [(sql, (0,)) for sql in constraint_statements.VIOLATION_QUERIES]
         sql, expected = self.generator.choice(queries)
         consistency = "latest" if "receipts" in sql else "local"
         self.connection.execute(f"SET fenceline.read_consistency = '{consistency}'")
@@ -192,23 +245,37 @@ class WriterWorkload:
         self.is_stopping = threading.Event()
         self.attempts, self.acknowledged_receipts = [], []
         self.sequence_values, self.violations = [], []
-        self.read_counts = collections.Counter()
+        self.read_counts, self.event_counts = collections.Counter(), collections.Counter()
         with cluster.connect() as connection:
-            connection.execute(SCHEMA)
+            connection.execute(f"{SCHEMA}; {constraint_statements.SCHEMA}")
             (self.first_lsn,) = connection.execute("SELECT fenceline_commit_lsn()").fetchone()
 
     def wait_for_changes(self, count=1):
         expected_count = len(self.acknowledged_receipts) + 200 * count
         wait_until(lambda: len(self.acknowledged_receipts) >= expected_count, timeout_s=300)
 
-    def check_final_state(self, connection):
-        """Returns the receipts."""
+    def interrupt_backups(self, backup, generator):
+        """Kills a following backup, sometimes after a pause that lets the source collect."""
+        while not self.is_stopping.is_set():
+            with backup.start_backup("--follow") as process:
+                self.is_stopping.wait(generator.uniform(1, 8))
+                assert process.poll() is None, "the backup has exited"
+                process.send_signal(signal.SIGSTOP)
+                self.is_stopping.wait(generator.choice([0, 0, 6]))
+            self.event_counts["backup_kills"] += 1
+            parse_report(backup.run_offline_command("verify"))
+
+    def check_final_state(self, connection, last_lsn=None):
+        """Returns the receipts. `last_lsn` is the position of a promoted backup."""
         connection.execute("SET fenceline.read_consistency = 'latest'")
         connection.execute("SET fenceline.replay_timeout = '60s'")
         receipts = {receipt for (receipt,) in connection.execute("TABLE receipts")}
         expected_values, expected_invoices = collections.Counter(), []
         for attempt in self.attempts:
-            assert attempt.is_committed in (None, attempt.receipt in receipts), attempt
+            is_expected = attempt.is_committed
+            if is_expected and last_lsn is not None:
+                is_expected = attempt.lsn and attempt.lsn <= last_lsn
+            assert is_expected in (None, attempt.receipt in receipts), attempt
             if attempt.receipt in receipts:
                 expected_values.update(attempt.additions)
                 expected_invoices += attempt.invoices
@@ -220,14 +287,36 @@ class WriterWorkload:
         for key in range(0, ACCOUNT_COUNT, 50):
             query = f"SELECT id FROM accounts WHERE balance = {expected_values['accounts', key]}"
             assert (key,) in connection.execute(query).fetchall()
+        for query in constraint_statements.VIOLATION_QUERIES:
+            assert connection.execute(query).fetchone() == (0,), query
         return receipts
+
+    def check_promotion(self, backup):
+        """Returns the receipts of the promoted backup."""
+        lsn = parse_report(backup.run_offline_command("reincarnate"))["lsn"]
+        with backup.connect("candidate") as connection:
+            receipts = self.check_final_state(connection, lsn)
+            query = "SELECT nextval('invoices_id_seq') > max(id) FROM invoices"
+            assert connection.execute(query).fetchone() == (True,)
+        parse_report(backup.run_offline_command("verify"))
+        return receipts
+
+
+@pytest.fixture
+def backup_store(tmp_path):
+    with StoreEmulator(BIN_DIRECTORY, tmp_path / "backup-store") as store:
+        store.admin.set_listing_delay(0)
+        yield store
 
 
 @pytest.mark.timeout(300 + 10 * FAULT_COUNT)
 @pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
-def test_writers_lose_nothing(start_deployment, seed):
-    cluster = start_deployment(*SERVER_OPTIONS, "--history-retention=3s", candidates=3, replicas=2)
+def test_writers_lose_nothing(start_deployment, backup_store, seed):
+    cluster = start_deployment(*SERVER_OPTIONS, *OPTIONS, candidates=3, replicas=REPLICA_COUNT)
     workload = WriterWorkload(cluster)
+    backup = create_backup(cluster, backup_store)
+    cluster.store.set_listing_delay(DEFAULT_LISTING_DELAY_MS)
+    parse_report(backup.run_backup())
     schedule = FaultSchedule(workload, seed)
     writes = [Client.increment_counter, Client.insert_invoice, Client.correct_lines]
     writes += [Client.transfer_amount] * 3
@@ -235,12 +324,15 @@ def test_writers_lose_nothing(start_deployment, seed):
     operations += [
         (Client.run_transaction, [Client.change_structure], 0.1),
         (Client.rewrite_table,),
+        (Client.rebuild_index,),
+        *[(Client.run_constrained_changes,)] * 6,
     ]
-    with ThreadPoolExecutor(len(operations) + len(cluster.servers)) as executor:
+    with ThreadPoolExecutor(len(operations) + len(cluster.servers) + 1) as executor:
         futures = [
             executor.submit(Client(workload, f"{seed}-{index}").run_operations, *operation)
             for index, operation in enumerate(operations)
         ]
+        futures.append(executor.submit(workload.interrupt_backups, backup, random.Random(seed)))
         try:
             workload.wait_for_changes()
             for server in cluster.servers:
@@ -259,6 +351,7 @@ def test_writers_lose_nothing(start_deployment, seed):
             receipts = workload.check_final_state(connection)
     verification = cluster.run_verify()
     assert verification.returncode == 0, verification.stdout + verification.stderr
+    assert count_replica_writes(cluster.store) == 0
     outcomes = collections.Counter(
         (attempt.is_committed, attempt.receipt in receipts) for attempt in workload.attempts
     )
@@ -269,6 +362,9 @@ def test_writers_lose_nothing(start_deployment, seed):
         "failed": outcomes[False, False],
         "unknown_applied": outcomes[None, True],
         "unknown_discarded": outcomes[None, False],
+        "takeovers": count_takeovers(cluster) - 1,
+        "promoted_commits": len(workload.check_promotion(backup)),
+        **workload.event_counts,
         "sequence_values": len(workload.sequence_values),
         **collections.Counter(item.kind for item in workload.attempts if item.is_committed),
     }

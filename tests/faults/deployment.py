@@ -148,12 +148,9 @@ class Deployment:
             *(f"--dir={directory}/store/data", f"--listen={self.emulator.host}:{STORE_PORT}"),
         ]
         self.endpoint = f"http://{self.emulator.host}:{STORE_PORT}"
+        self.store_status = {"url": f"s3://fenceline/{KEY_PREFIX[:-1]}", "endpoint": self.endpoint}
         self.store = StoreAdmin(f"{self.endpoint}/_admin")
-        self.store_options = [
-            f"--store=s3://fenceline/{KEY_PREFIX[:-1]}",
-            "--endpoint",
-            self.endpoint,
-        ]
+        self.store_options = [f"--store={self.store_status['url']}", "--endpoint", self.endpoint]
         self.options = [*self.store_options, *options]
         self.servers = {}
         self.dsns = {}
@@ -209,10 +206,14 @@ class Deployment:
             server.proxy.close()
         assert not crashed, f"crashed: {crashed}"
 
+    @property
+    def primary_dsn(self):
+        return f"{self.format_dsn(self.candidates)} target_session_attrs=read-write"
+
     def connect(self, name=None, **options):
         """Connects in autocommit mode to the server `name`, or to the primary."""
-        primary_dsn = f"{self.format_dsn(self.candidates)} target_session_attrs=read-write"
-        return psycopg.connect(self.dsns[name] if name else primary_dsn, autocommit=True, **options)
+        dsn = self.dsns[name] if name else self.primary_dsn
+        return psycopg.connect(dsn, autocommit=True, **options)
 
     def wait_for_primary(self, excluded=None):
         candidates = [server for server in self.candidates if server is not excluded]
