@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/redirect_error.hpp>
+#include <limits>
 
 namespace fenceline {
 namespace {
@@ -40,6 +41,9 @@ Result<tcp::endpoint> start_tcp_listener(const Executor& executor, const Network
                                          std::function<Task<>(TcpSocket)> serve) {
   try {
     tcp::acceptor acceptor(executor, resolve_address(executor, address));
+    // Asio's backlog is the SOMAXCONN of the toolchain's headers, which is 128. The kernel reduces
+    // this one to net.core.somaxconn.
+    acceptor.listen(std::numeric_limits<int>::max());
     const tcp::endpoint endpoint = acceptor.local_endpoint();
     spawn_task(executor, accept_connections(std::move(acceptor), std::move(choose_executor),
                                             std::move(serve)));
