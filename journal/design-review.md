@@ -39,7 +39,7 @@ machine. The minimums are comparable; the maximums show the noise.
 
 | Finding | Change |
 |---|---|
-| Nothing enforced the order of modules, since each has all of `src/` on its include path. No include pointed the wrong way | `scripts/check_modules.py` in `make lint`. It reads the order from `docs/architecture.md`, so that table cannot go stale |
+| Nothing enforced the order of modules, since each has all of `src/` on its include path. No include pointed the wrong way | `scripts/check_modules.py` in `make lint`. It reads the order from `docs/internals/architecture.md`, so that table cannot go stale |
 | `pgwire`, a codec, linked the SQL, transaction and replication modules for one struct | `ResultColumn` moved to `schema` |
 | UTF-8 arithmetic in five files, three of them with bit masks although ICU has macros | `common/utf8.h` |
 | The 400-year extension of `std::chrono` in three files, and two lists of months | `schema/civil_date.h` |

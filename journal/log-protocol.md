@@ -47,7 +47,7 @@ a candidate, which has written no slot yet, so only takeovers pay for the extra 
 
 ## What the model taught
 
-- Each of 17 rules has a counterexample when it is removed; `docs/protocol.md` lists them.
+- Each of 17 rules has a counterexample when it is removed; [the protocol's details](protocol-details.md#the-model-of-the-log) list them.
 - The model needs neither the checksum chain nor the epoch in `checkpoint`. The chain detects a damaged or
   mixed bucket, and the epoch stops a fenced primary's checkpoints early, but safety does not rest on them.
 - The first model tracked each object, a late write per candidate and each step of every reader. It passed
