@@ -11,7 +11,7 @@
 #include "common/result.h"
 
 /// An index page holds bit-packed entries in the order of their hashes, and is searched in place.
-/// See docs/storage-format.md.
+/// See docs/internals/encodings.md.
 namespace fenceline {
 
 /// The leading bits of a hash that a partition's index stores, and that one of format 2 stored.

@@ -9,7 +9,7 @@
 #include "common/object_reference.h"
 
 /// The format of an index object: its pages, then its filters, then its directory. The leading bits
-/// of a hash select the shard, the filter and the page. See docs/storage-format.md.
+/// of a hash select the shard, the filter and the page. See docs/internals/encodings.md.
 ///
 /// A large merged segment has too many directories for lookups to keep them cached. So its shards
 /// hold their pages in slots of one size, each sealed with a checksum that follows from that of the

@@ -12,7 +12,7 @@
 /// and, where that is a tenant, each value of a longer prefix.
 /// A lookup thereby skips a row group that lacks its key, and knows which row groups a LIMIT needs,
 /// before it reads any. Values can share a code, so a count is an upper bound.
-/// docs/storage-format.md has the encoding, and journal/key-counts.md the alternatives.
+/// docs/internals/encodings.md has the encoding, and journal/key-counts.md the alternatives.
 namespace fenceline {
 
 /// `keys` holds encoded primary keys, whose leading columns have `types`. `rows` are in key order.

@@ -80,7 +80,7 @@ struct CommitOptions {
   reply::EmptyCommit empty_commit;
 };
 
-/// The uncommitted changes of one session. It owns the parts that docs/architecture.md lists, and
+/// The uncommitted changes of one session. It owns the parts in docs/internals/architecture.md, and
 /// has the operations that involve several of them. Destroying it rolls the changes back. After an
 /// error, only `roll_back_to` makes it usable again. Used from one single-threaded executor.
 ///

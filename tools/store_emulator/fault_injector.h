@@ -10,7 +10,7 @@
 
 namespace fenceline::emulator {
 
-/// docs/store-emulator.md describes each action.
+/// docs/internals/store-emulator.md describes each action.
 enum class FaultAction : std::uint8_t {
   kError,
   kDisconnect,
