@@ -101,7 +101,10 @@ Task<Result<std::vector<QualifiedName>>> HistoryKeeper::run_purge(
   }
   // The first record ends the versions. Children precede their parents, so that a repetition of an
   // interrupted purge finds the objects that remain.
-  const std::vector<Garbage> garbage = std::exchange(plan.step.garbage, {});
+  std::vector<Garbage> garbage = std::exchange(plan.step.garbage, {});
+  // A purge is complete once its batch has left the queue, whose earlier batches can have the
+  // erased values. So it needs a batch. No object has epoch 0.
+  if (garbage.empty()) garbage.push_back({{ObjectId{.kind = ObjectKind::kBlock}}});
   for (std::span remaining(garbage);; plan.step = HistoryStep(*catalog_.get_history())) {
     const std::span part = remaining.first(std::min(remaining.size(), kMaxStepGarbageCount));
     plan.step.update.set_has_purged_garbage(true);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/assertion.h"
+#include "log/history_format.pb.h"
 
 namespace fenceline {
 namespace {
@@ -133,12 +134,18 @@ void GarbageCollector::add_garbage_step(Step step, std::vector<proto::Garbage> o
                                         BatchOrigin origin) {
   add_step(std::move(step), [this, origin, objects = std::move(objects)](bool has_succeeded) {
     if (has_succeeded) return;
+    // Other garbage can have the values of a purge, which must not complete by overtaking it.
+    const LogState& state = log_.get_state();
+    const std::uint64_t purge_number =
+        origin.purge_number == 0 && state.garbage.get_purge_count() > 0
+            ? state.history.index->purge_count()
+            : origin.purge_number;
     const std::size_t part_size = (objects.size() + kDeferredPartCount - 1) / kDeferredPartCount;
     for (const auto& part : objects | std::views::chunk(part_size)) {
       proto::GarbageBatch& deferred = deferred_batches_.emplace_back();
       deferred.mutable_objects()->Add(part.begin(), part.end());
       deferred.set_failure_count(origin.failure_count + 1);
-      deferred.set_purge_number(origin.purge_number);
+      deferred.set_purge_number(purge_number);
     }
   });
 }

@@ -176,6 +176,23 @@ def test_a_server_counts_a_purge_only_once_its_objects_are_deleted(start_cluster
     assert block_key not in cluster.store.list_keys()
 
 
+@pytest.mark.emulator
+def test_a_purge_without_history_awaits_the_deletion_of_earlier_garbage(start_cluster):
+    cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
+    with cluster.connect() as writer:
+        writer.execute("CREATE TABLE notes (id integer); INSERT INTO notes VALUES (1)")
+        block_key = max(key for key in cluster.store.list_keys() if key.endswith(".parquet"))
+        refusal = cluster.store.add_fault("fail_delete_key", key=block_key)
+        writer.execute("DELETE FROM notes")
+        writer.execute("ALTER TABLE notes PURGE HISTORY")
+    attempt_count = cluster.store.get_fault(refusal)["matched"]
+    wait_until(lambda: cluster.store.get_fault(refusal)["matched"] >= attempt_count + 3)
+    assert count_erased_purges(cluster, "candidate-1") == 0
+    cluster.store.remove_fault(refusal)
+    wait_until(lambda: count_erased_purges(cluster, "candidate-1") == 1)
+    assert block_key not in cluster.store.list_keys()
+
+
 def test_the_purge_of_a_partition_names_its_table(cluster):
     with cluster.connect() as writer:
         writer.execute(
