@@ -7,6 +7,7 @@ answer, a lost row, an error that is not retryable, or a server that runs beside
 import argparse
 import contextlib
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -18,10 +19,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
-from faults.fault_steps import add_request_counter
+from faults.fault_steps import add_request_counter, wait_for_fault
 from psycopg.conninfo import make_conninfo
 from support.cluster import ENVIRONMENT
-from support.format_fixture import get_store_arguments, read_object
+from support.format_fixture import (
+    FIXTURE_DIRECTORY,
+    get_store_arguments,
+    read_object,
+    restore_fixture,
+)
 from support.programs import BIN_DIRECTORY, choose_loopback_host
 from support.server import Server
 from support.statements import copy_out
@@ -37,6 +43,7 @@ EXCHANGED_MONTHS = range(0, MONTH_COUNT, 80)
 #: A prime above the row count, so that invoice numbers are distinct and unrelated to the key.
 INVOICE_MODULUS = 1_999_993
 PHASE_DURATION_S = 2
+UPGRADE_KILL_COUNT = 14
 EARLIER_RELEASE_ADVICE = "stop every server of the earlier release"
 
 
@@ -63,11 +70,11 @@ class Deployment:
         #: Counts the stops and the completed starts of each server, so it is odd during a restart.
         self.transition_counts = dict.fromkeys(self.hosts, 1)
 
-    def create_server(self, name, bin_directory):
+    def create_server(self, name, bin_directory, *options):
         role = name.partition("-")[0]
         return Server(
             self.directory / name,
-            *(f"--role={role}", *get_store_arguments(self.store), *SERVE_OPTIONS),
+            *(f"--role={role}", *get_store_arguments(self.store), *SERVE_OPTIONS, *options),
             f"--cache-dir={self.directory / name / 'cache'}",
             "--disk-cache=256MiB",
             bin_directory=bin_directory,
@@ -267,6 +274,23 @@ def check_early_replica(deployment, old_bin_directory):
     print("the new replica has exited")
 
 
+def kill_upgrading_candidates(deployment):
+    """Kills a new candidate after its first write, the next one after its second, and so on.
+
+    The later kills interrupt the background merge of the index.
+    """
+    admin, name = deployment.store.admin, CANDIDATES[0]
+    selection = {"method": "PUT", "key": "!(*/probes/*)"}
+    for write_index in range(UPGRADE_KILL_COUNT):
+        last_write = admin.add_fault("hold_after", skip=write_index, count=1, **selection)
+        later_writes = admin.add_fault("hold_before", skip=write_index + 1, **selection)
+        with deployment.create_server(name, BIN_DIRECTORY, "--migration-interval=50ms") as server:
+            wait_for_fault(admin, last_write)
+            assert server.process.poll() is None
+        for rule in (last_write, later_writes):
+            admin.remove_fault(rule, discard=True)
+
+
 def wait_for_collection(store):
     command = [BIN_DIRECTORY / "fenceline", "verify", *get_store_arguments(store)]
 
@@ -294,6 +318,8 @@ def check_upgrade(deployment, old_bin_directory, stop_signal):
             workload.wait_for_progress()
             for name in deployment.hosts:
                 deployment.stop_server(name, stop_signal)
+            if stop_signal == signal.SIGKILL:
+                kill_upgrading_candidates(deployment)
             for name in deployment.hosts:
                 deployment.start_server(name, BIN_DIRECTORY)
             check_refused_start(deployment, old_bin_directory, "format_version=3")
@@ -309,6 +335,40 @@ def check_upgrade(deployment, old_bin_directory, stop_signal):
         f"every row is right after {stop_signal.name}: exchanges={workload.acknowledged[0]} "
         f"answers={workload.answer_count} refusals={workload.refusals.total()}"
     )
+
+
+def read_all_tables(server):
+    """Also looks up values of each indexed column."""
+    with psycopg.connect(server.dsn, autocommit=True) as client:
+        tables = client.execute("SELECT schema_name, table_name FROM fenceline.tables").fetchall()
+        queries = [f"TABLE {schema}.{table}" for schema, table in tables]
+        for (definition,) in client.execute("SELECT indexdef FROM pg_indexes").fetchall():
+            table, column = re.search(r" ON (?:ONLY )?(\S+) .*?\((\w+)", definition).groups()
+            sample = f"SELECT {column}::text FROM {table} ORDER BY md5({column}::text) LIMIT 200"
+            queries += [
+                f"SELECT * FROM {table} WHERE {column} = '{value}'"
+                for (value,) in client.execute(sample)
+                if value is not None
+            ]
+        return {
+            query: sorted(copy_out(client, f"COPY ({query}) TO STDOUT").splitlines())
+            for query in set(queries)
+        }
+
+
+def check_fixture_upgrade(deployment, name):
+    """tests/cluster/test_released_formats.py checks the answers before the upgrade."""
+    restore_fixture(name, deployment.store)
+    deployment.start_server(REPLICAS[0], BIN_DIRECTORY)
+    expected = read_all_tables(deployment.servers[REPLICAS[0]])
+    kill_upgrading_candidates(deployment)
+    for server in (CANDIDATES[0], REPLICAS[1]):
+        deployment.start_server(server, BIN_DIRECTORY)
+    deployment.wait_for_primary()
+    wait_for_collection(deployment.store)
+    for server in deployment.servers.values():
+        assert read_all_tables(server) == expected
+    print(f"every row of {name} is right: rows={sum(map(len, expected.values()))}")
 
 
 def run_check(check, *arguments):
@@ -336,6 +396,8 @@ def main():
     run_check(check_early_replica, old_bin_directory)
     for stop_signal in (signal.SIGTERM, signal.SIGKILL):
         run_check(check_upgrade, old_bin_directory, stop_signal)
+    for path in sorted(FIXTURE_DIRECTORY.glob("*.tar.gz")):
+        run_check(check_fixture_upgrade, path.name.removesuffix(".tar.gz"))
 
 
 if __name__ == "__main__":
