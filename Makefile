@@ -52,12 +52,15 @@ test: build-all reference-programs
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --progress
 	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest -n $$(( ($(JOBS) + 1) / 2 ))
 
-# Needs root on a Debian system that lacks a JDK, the JDBC driver, Chromium or HAProxy.
+# Needs root on a Debian system that lacks a JDK, the JDBC driver, Chromium, HAProxy or
+# postgres_exporter.
 client-programs: dependencies
 	@command -v javac >/dev/null && test -f "$${JDBC_DRIVER:-/usr/share/java/postgresql.jar}" || \
 	  { apt-get update -q && apt-get install -qy default-jdk-headless libpostgresql-jdbc-java; }
 	@command -v chromium >/dev/null || { apt-get update -q && apt-get install -qy chromium; }
 	@test -x /usr/sbin/haproxy || { apt-get update -q && apt-get install -qy haproxy; }
+	@command -v prometheus-postgres-exporter >/dev/null || \
+	  { apt-get update -q && apt-get install -qy prometheus-postgres-exporter; }
 	@scripts/install-environment environments/python-clients.yml .deps/python-clients
 	npm install --prefix tests/clients --silent --no-package-lock --no-audit --ignore-scripts
 

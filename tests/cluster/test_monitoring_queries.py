@@ -10,7 +10,7 @@ from support.waiting import wait_until
 
 VIEWS = """pg_locks pg_replication_slots pg_settings pg_stat_activity pg_stat_archiver
     pg_stat_bgwriter pg_stat_database pg_stat_replication pg_stat_user_tables pg_stat_wal
-    pg_stat_wal_receiver pg_statio_user_tables"""
+    pg_stat_wal_receiver pg_statio_user_tables pg_stat_database_conflicts"""
 # inet is text here, and xid is oid.
 SUBSTITUTED_TYPES = {869: 25, 28: 26}
 

@@ -93,6 +93,11 @@ void add_database_row(const ExecutionState& state, ViewRows& rows) {
                 {"stats_reset", make_timestamp_value(registry.get_start_time())}});
 }
 
+/// Replay cancels no statement, so all counts are 0.
+void add_conflict_row(const ExecutionState& state, ViewRows& rows) {
+  rows.add_row({{"datname", state.context.authorization->identity.database}});
+}
+
 /// For the processes of PostgreSQL that do not exist here, whose counts are all 0.
 void add_default_row(const ExecutionState&, ViewRows& rows) { rows.add_row({}); }
 
@@ -136,6 +141,11 @@ std::vector<SystemView> declare_statistics_views() {
           "parallel_workers_to_launch int8=null, parallel_workers_launched int8=null, "
           "stats_reset timestamptz",
           add_database_row),
+      declare_status_view("pg_stat_database_conflicts",
+                          "datid oid=5, datname name, confl_tablespace int8, confl_lock int8, "
+                          "confl_snapshot int8, confl_bufferpin int8, confl_deadlock int8, "
+                          "confl_active_logicalslot int8",
+                          add_conflict_row),
       declare_view({"pg_catalog", "pg_stat_user_tables"}, 0,
                    "relid oid, schemaname name, relname name, seq_scan int8=null, "
                    "seq_tup_read int8=null, idx_scan int8=null, idx_tup_fetch int8=null, "
