@@ -259,7 +259,8 @@ def test_commit_follows_the_previous_writer_of_a_rolled_back_table(
     assert row.result() == (6,)
 
 
-CHILD_ROW_COUNT = "SELECT row_count FROM fenceline.tables WHERE table_name = 'child'"
+CHILD_ROW_COUNT = """SELECT row_count FROM fenceline.tables
+    WHERE schema_name = 'public' AND table_name = 'child'"""
 
 
 @pytest.mark.parametrize(
