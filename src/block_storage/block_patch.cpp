@@ -19,6 +19,12 @@ constexpr std::size_t kMaxInsertedSize = 1 << 20;
 constexpr std::uint64_t kMaxUnslicedSize = 32 << 10;
 /// For more row groups of one file, a patch reads the whole file.
 constexpr std::size_t kMaxRangedReadCount = 4;
+/// The commits of a table wait for each other's patches, and reading a whole file takes as long as
+/// several of them. So it starts when this many more patches of the same size would copy the file.
+constexpr std::uint64_t kPrefetchDistance = 12;
+constexpr std::uint64_t kMinPrefetchedSize = 1 << 20;
+/// Excludes large statements, which patch each block once.
+constexpr std::size_t kMaxPrefetchChangeCount = 64;
 
 /// Returns the changes to each row group of `block`.
 std::vector<RowDelta> divide_delta(const Block& block, RowDelta delta) {
@@ -52,40 +58,56 @@ std::vector<std::size_t> select_copied_files(const Block& block,
   return copied;
 }
 
-/// Returns, for each file of `block`, the ordinals of the row groups that are changed or copied.
-std::vector<std::vector<std::size_t>> select_input_groups(const Block& block,
-                                                          const RowDelta& delta) {
+struct FileInput {
+  /// Of the row groups that are changed or copied.
+  std::vector<std::size_t> ordinals;
+  /// Whether this patch or one of the next is likely to copy the file.
+  bool is_prefetched = false;
+};
+
+/// Returns one element for each file of `block`.
+std::vector<FileInput> select_input_groups(const Block& block, const RowDelta& delta) {
   const std::vector<RowDelta> deltas = divide_delta(block, delta);
   // The new file identifies the block, so it needs a row group even if the changed ones all vanish.
   bool needs_row_group =
       std::ranges::equal(deltas, block.row_groups, [](const RowDelta& own, const RowGroup& group) {
         return own.is_empty() || (own.inserted.empty() && own.deleted.size() == group.row_count);
       });
-  std::vector<std::vector<std::size_t>> selected(block.get_file_count());
+  std::vector<FileInput> selected(block.get_file_count());
   std::vector<std::vector<std::size_t>> kept(block.get_file_count());
   std::vector<std::uint64_t> kept_sizes(block.get_file_count());
-  std::uint64_t new_size = 0;
+  std::vector<std::uint64_t> changed_sizes(block.get_file_count());
   for (std::size_t ordinal = 0; ordinal < deltas.size(); ++ordinal) {
     const Extent& extent = block.row_groups[ordinal].extent;
     const std::size_t file_index = block.get_file_index(extent);
     const bool is_selected = !deltas[ordinal].is_empty() || std::exchange(needs_row_group, false);
-    (is_selected ? selected : kept)[file_index].push_back(ordinal);
-    (is_selected ? new_size : kept_sizes[file_index]) += extent.size;
+    (is_selected ? selected[file_index].ordinals : kept[file_index]).push_back(ordinal);
+    (is_selected ? changed_sizes : kept_sizes)[file_index] += extent.size;
+  }
+  std::uint64_t new_size = 0;
+  for (std::size_t index = 0; index < selected.size(); ++index) {
+    new_size += changed_sizes[index];
+    const std::uint64_t file_size = block.get_file(index).size;
+    selected[index].is_prefetched =
+        delta.inserted.size() + delta.deleted.size() <= kMaxPrefetchChangeCount &&
+        file_size >= kMinPrefetchedSize &&
+        kept_sizes[index] < file_size / 2 + kPrefetchDistance * changed_sizes[index];
   }
   for (const std::size_t file_index : select_copied_files(block, kept_sizes, new_size))
-    std::ranges::copy(kept[file_index], std::back_inserter(selected[file_index]));
+    std::ranges::copy(kept[file_index], std::back_inserter(selected[file_index].ordinals));
   return selected;
 }
 
-/// Adds the row groups `ordinals`, which are all in one file, to `input` with at most one request.
-Task<Status> read_input_groups(CacheReader cache, const Block& block,
-                               std::span<const std::size_t> ordinals, RequestClass request_class,
-                               PatchInput& input) {
+/// Adds the row groups of `file` to `input` with at most one request.
+Task<Status> read_input_groups(CacheReader cache, const Block& block, const FileInput& file,
+                               RequestClass request_class, PatchInput& input) {
+  const std::vector<std::size_t>& ordinals = file.ordinals;
   Extent source = block.row_groups[ordinals.front()].extent;
   if (ordinals.size() > 1) source = block.get_file(block.get_file_index(source)).get_extent();
-  CO_ASSIGN_OR_RETURN(
-      const SharedBytes bytes,
-      co_await cache.await_read(cache->get_local_reader().read_uncached(source, request_class)));
+  LocalReader& reader = cache->get_local_reader();
+  auto read = file.is_prefetched ? reader.read_extent(source, {request_class})
+                                 : reader.read_uncached(source, request_class);
+  CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await cache.await_read(std::move(read)));
   for (const std::size_t ordinal : ordinals) {
     const Extent& extent = block.row_groups[ordinal].extent;
     input.emplace(ordinal, bytes.slice(extent.offset - source.offset, extent.size));
@@ -203,23 +225,28 @@ bool can_patch_block(const TableDefinition& definition, const Block& block, cons
 
 Task<Result<PatchInput>> read_patch_input(CacheReader cache, const Block& block, RowDelta delta,
                                           RequestClass request_class) {
-  std::vector<std::vector<std::size_t>> selected = select_input_groups(block, delta);
+  const Executor executor = co_await asio::this_coro::executor;
+  LocalReader& reader = cache->get_local_reader();
   PatchInput input;
-  // The statements have just read the changed row groups, and the table's commits await each
-  // request.
-  for (std::vector<std::size_t>& ordinals : selected) {
-    std::erase_if(ordinals, [&](std::size_t ordinal) {
+  std::vector<FileInput> reads;
+  for (auto&& [index, file] : std::views::enumerate(select_input_groups(block, delta))) {
+    file.is_prefetched &= !cache->get_memory().is_scarce();
+    // The statements have just read the changed row groups.
+    std::erase_if(file.ordinals, [&](std::size_t ordinal) {
       const Extent& extent = block.row_groups[ordinal].extent;
       std::optional<SharedBytes> bytes = find_in_written_block(*cache, block, extent);
-      if (!bytes) bytes = cache->get_memory().find_bytes(extent);
+      if (!bytes) bytes = reader.find_extent(extent);
       return bytes && input.emplace(ordinal, *std::move(bytes)).second;
     });
-  }
-  std::vector<std::span<const std::size_t>> reads;
-  for (const std::span<const std::size_t> ordinals : selected) {
-    const std::size_t step = ordinals.size() > kMaxRangedReadCount ? ordinals.size() : 1;
-    for (std::size_t index = 0; index < ordinals.size(); index += step)
-      reads.push_back(ordinals.subspan(index, step));
+    if (file.ordinals.size() > kMaxRangedReadCount) {
+      reads.push_back(std::move(file));
+      continue;
+    }
+    for (const std::size_t ordinal : file.ordinals) reads.push_back({{ordinal}});
+    if (file.is_prefetched) {
+      const Extent extent = block.get_file(static_cast<std::size_t>(index)).get_extent();
+      start_in_background(executor, reader.read_extent(extent, {request_class}));
+    }
   }
   const auto start_read = [&](std::size_t index) {
     return read_input_groups(cache, block, reads[index], request_class, input);

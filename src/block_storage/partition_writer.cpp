@@ -103,10 +103,7 @@ void PartitionWriter::discard_replaced_objects(std::span<const ManifestBlock> ol
   for (const Block& block : old_blocks | std::views::transform(&ManifestBlock::block)) {
     for (std::size_t index = 0; index < block.get_file_count(); ++index) {
       const ObjectReference& file = block.get_file(index);
-      if (live_objects.contains(file.id)) continue;
-      services_.sink.discard_object({file});
-      // The whole file was cached for this rewrite. Readers cache row groups separately.
-      services_.cache->get_memory().erase_extent(file.get_extent());
+      if (!live_objects.contains(file.id)) services_.sink.discard_object({file});
     }
     if (block.index_object && !live_objects.contains(block.index_object->id))
       services_.sink.discard_object({*block.index_object});

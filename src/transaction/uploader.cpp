@@ -19,6 +19,8 @@ constexpr std::size_t kMaxStreamedManifestSize = 16 << 10;
 constexpr std::size_t kMaxCachedBlockSize = 2 << 20;
 /// So do the blocks of a transaction that changes few rows, which is likely to be repeated.
 constexpr std::size_t kMaxCachedTransactionSize = 8 << 20;
+/// A shared commit can copy the slices of many blocks, which the next one changes again.
+constexpr std::size_t kMaxCachedPatchSize = 64 << 20;
 /// The next change of the partition is likely to merge a smaller index object.
 constexpr std::size_t kMaxCachedIndexSize = 256 << 10;
 /// A transaction that replaces a block and writes at most this size is likely to be repeated.
@@ -58,10 +60,12 @@ Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string 
     streamed_objects_.push_back(object);
   }
   total_size_ += object.bytes.size();
+  const std::size_t max_cached_size =
+      has_replaced_block_ ? kMaxCachedPatchSize : kMaxCachedTransactionSize;
   // The transaction caches versions and pages in decoded form.
   if (kind >= ObjectKind::kManifest &&
       (kind != ObjectKind::kIndex || object.bytes.size() <= kMaxCachedIndexSize) &&
-      (object.bytes.size() <= kMaxCachedBlockSize || total_size_ <= kMaxCachedTransactionSize)) {
+      (object.bytes.size() <= kMaxCachedBlockSize || total_size_ <= max_cached_size)) {
     cache_.get_memory().insert_object(object);
   }
   const Executor executor = co_await asio::this_coro::executor;
@@ -73,6 +77,23 @@ Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string 
     start_upload(executor, cache_.get_pinned_objects().pin_object(object));
   }
   co_return object.reference;
+}
+
+void Uploader::discard_object(const Garbage& garbage) {
+  garbage_.push_back(garbage);
+  if (garbage.object.id.kind != ObjectKind::kBlock) return;
+  has_replaced_block_ = true;
+  const Extent file = garbage.object.get_extent();
+  if (garbage.object.id.transaction == ticket_->id) {
+    cache_.get_memory().erase_extent(file);
+  } else if (cache_.get_memory().find_bytes(file)) {
+    replaced_files_.push_back(file);
+  }
+}
+
+void Uploader::evict_replaced_files() {
+  for (const Extent& file : std::exchange(replaced_files_, {}))
+    cache_.get_memory().erase_extent(file);
 }
 
 void Uploader::start_upload(const Executor& executor, CachePin object) {

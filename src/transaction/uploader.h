@@ -34,10 +34,7 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
   TransactionId get_transaction_id() const override { return ticket_->id; }
 
   Task<Result<ObjectReference>> add_object(ObjectKind kind, std::string bytes) override;
-  void discard_object(const Garbage& garbage) override {
-    garbage_.push_back(garbage);
-    has_replaced_block_ |= garbage.object.id.kind == ObjectKind::kBlock;
-  }
+  void discard_object(const Garbage& garbage) override;
   void record_block_patch() override { has_replaced_block_ = true; }
 
   /// Releases the deferred objects that were discarded, which are then never uploaded. Nothing may
@@ -57,6 +54,10 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
   /// Moves the garbage and the metadata objects into `proposal`.
   void fill_proposal(CommitProposal& proposal);
 
+  /// Removes the discarded block files from the memory cache. Call it after the commit: until then,
+  /// the statements of other transactions read them.
+  void evict_replaced_files();
+
  private:
   bool reserve_upload_memory(std::size_t size);
   void start_upload(const Executor& executor, CachePin object);
@@ -68,6 +69,8 @@ class Uploader final : public ObjectSink, public std::enable_shared_from_this<Up
   const Interruption& interruption_;
   std::vector<ObjectReference> objects_;
   std::vector<Garbage> garbage_;
+  /// The cached ones among the discarded block files of other transactions.
+  std::vector<Extent> replaced_files_;
   std::vector<StoredObject> streamed_objects_;
   std::size_t streamed_manifest_size_ = 0;
   std::size_t total_size_ = 0;

@@ -47,10 +47,16 @@ def measure_run(cluster, directory, arguments, session_count):
         check=True,
     )
     after = cluster.store.get_statistics()
-    latencies_ms = []
+    latencies_ms, start_times, end_times = [], [], []
     for path in directory.glob("latencies*"):
-        latencies_ms += [int(line.split()[2]) / 1000 for line in path.read_text().splitlines()]
+        for line in path.read_text().splitlines():
+            latency_us, _, end_s, end_us = map(int, line.split()[2:6])
+            latencies_ms.append(latency_us / 1000)
+            end_times.append(end_s + end_us / 1e6)
+            start_times.append(end_times[-1] - latency_us / 1e6)
         path.unlink()
+    # pgbench's own duration includes its logins, and excludes the wait for its last commits.
+    elapsed_s = max(end_times) - min(start_times)
     count, percentiles = len(latencies_ms), statistics.quantiles(latencies_ms, n=100)
     uploaded_size = sum_counters(after["bytes"], "uploaded") - sum_counters(
         before["bytes"], "uploaded"
@@ -58,7 +64,7 @@ def measure_run(cluster, directory, arguments, session_count):
     put_count = sum_counters(after["requests"], "PUT") - sum_counters(before["requests"], "PUT")
     get_count = sum_counters(after["requests"], "GET") - sum_counters(before["requests"], "GET")
     print(
-        f"sessions={session_count} transactions_per_s={count / arguments.seconds:.0f} "
+        f"sessions={session_count} transactions_per_s={count / elapsed_s:.0f} "
         f"p50_ms={percentiles[49]:.0f} p99_ms={percentiles[98]:.0f} "
         f"uploaded_kb_each={uploaded_size / count / 1000:.0f} puts_each={put_count / count:.2f} "
         f"gets_each={get_count / count:.2f}",
