@@ -53,10 +53,11 @@ Task<Result<std::shared_ptr<const TableVersion>>> TableAccess::load_written_vers
   co_return add_owned_partitions(table, std::move(newest.version));
 }
 
-Task<Status> TableAccess::update_view(TableId id, const CatalogSnapshot& snapshot, bool is_pinned) {
+Task<Status> TableAccess::update_view(TableId id, std::shared_ptr<const CatalogSnapshot> snapshot,
+                                      bool is_pinned) {
   if (!write_set_.is_shared(id)) co_return Status();
   const OpenTable& table = write_set_.get_table(id);
-  ReadPosition position{snapshot.get_lsn()};
+  ReadPosition position{snapshot->get_lsn()};
   TableState base;
   // The predecessor of any table may have changed this one too.
   if (!is_pinned && std::ranges::any_of(write_set_.get_tables(), [&](const auto& open) {
@@ -66,13 +67,15 @@ Task<Status> TableAccess::update_view(TableId id, const CatalogSnapshot& snapsho
     position.proposal_count = newest.proposal_count;
     CO_ASSIGN_OR_RETURN(base, co_await load_state(id, std::move(newest.state)));
   } else {
-    const TableEntry* entry = snapshot.find_table(id);
+    const TableEntry* entry = snapshot->find_table(id);
     if (entry == nullptr || entry->definition_version != table.base->entry.definition_version)
       co_return make_concurrent_update_error(table.base->entry.name);
     base.entry = *entry;
     CO_ASSIGN_OR_RETURN(base.version,
                         co_await catalog_.load_table(*entry, services_.cache.find_interruption()));
   }
+  CO_RETURN_IF_ERROR(co_await overlays_[id].follow_commits(services_, base, snapshot,
+                                                           recent_changes_, next_overlay_counter_));
   CO_ASSIGN_OR_RETURN(auto view, co_await overlays_[id].apply_rows(
                                      services_, add_owned_partitions(table, base.version),
                                      table.pending_rows, next_overlay_counter_));

@@ -11,9 +11,10 @@ namespace fenceline {
 /// Combines the changes of one transaction with the versions that others commit to its open tables.
 class TableAccess {
  public:
-  TableAccess(const Catalog& catalog, const LockSet& locks, WriteSet& write_set,
-              CommitDependencies& dependencies, WriterServices services)
+  TableAccess(const Catalog& catalog, const RecentRowChanges& recent_changes, const LockSet& locks,
+              WriteSet& write_set, CommitDependencies& dependencies, WriterServices services)
       : catalog_(catalog),
+        recent_changes_(recent_changes),
         locks_(locks),
         write_set_(write_set),
         dependencies_(dependencies),
@@ -28,7 +29,8 @@ class TableAccess {
 
   /// Makes the current version of a shared `table` that of `snapshot` with the own changes. Unless
   /// `is_pinned`, it includes the table's predecessor. Has no effect on any other table.
-  Task<Status> update_view(TableId table, const CatalogSnapshot& snapshot, bool is_pinned);
+  Task<Status> update_view(TableId table, std::shared_ptr<const CatalogSnapshot> snapshot,
+                           bool is_pinned);
 
   /// Takes over the newest contents of `partitions`, which are locked, with their pending rows.
   /// Returns a version that has these contents.
@@ -51,6 +53,7 @@ class TableAccess {
   Task<Status> flush_table(TableId table);
 
   const Catalog& catalog_;
+  const RecentRowChanges& recent_changes_;
   const LockSet& locks_;
   WriteSet& write_set_;
   CommitDependencies& dependencies_;

@@ -91,16 +91,18 @@ Task<Result<std::shared_ptr<const TableVersion>>> TableOverlay::apply_rows(
   }
   struct OwningVersion {
     TableVersion version;
+    std::shared_ptr<const CatalogSnapshot> snapshot;
     std::vector<PartitionPointer> partitions;
   };
-  const auto result = std::make_shared<OwningVersion>(*stored);
+  const auto result = std::make_shared<OwningVersion>(*stored, snapshot_);
   const PendingRowList rows = pending.list_rows();
   std::vector<Task<Result<PartitionPointer>>> tasks;
   for (const PendingRowSpan part : divide_by_partition(rows))
     tasks.push_back(apply_to_partition(services, stored, part, next_counter));
   CO_ASSIGN_OR_RETURN(result->partitions,
                       co_await await_all(std::move(tasks), kMaxConcurrentPartitions));
-  *this = {};
+  partitions_.clear();
+  memory_size_ = 0;
   for (const PartitionPointer& partition : result->partitions) {
     const std::uint32_t index = partition->rows.front()->partition;
     result->version.partitions.set_content(index, partition->content);
@@ -108,6 +110,59 @@ Task<Result<std::shared_ptr<const TableVersion>>> TableOverlay::apply_rows(
     memory_size_ += partition->size;
   }
   co_return std::shared_ptr<const TableVersion>(result, &result->version);
+}
+
+Task<Status> TableOverlay::follow_commits(WriterServices services, const TableState& base,
+                                          std::shared_ptr<const CatalogSnapshot> snapshot,
+                                          const RecentRowChanges& changes,
+                                          std::uint32_t& next_counter) {
+  // A smaller overlay is written again quickly, and then defers no collection while it is idle.
+  constexpr std::size_t kMinRowCount = 32;
+  constexpr Duration kSnapshotLifetime = std::chrono::seconds(10);
+  if (snapshot_ && Clock::now() >= snapshot_expiry_) *this = {};
+  const std::optional<TableState> old_base = std::exchange(base_, base);
+  if (!old_base || old_base->entry.version == base.entry.version) co_return Status();
+  std::size_t row_count = 0;
+  for (const auto& [index, partition] : partitions_) row_count += partition->rows.size();
+  std::optional<PendingRowList> other_rows;
+  if (row_count >= kMinRowCount)
+    other_rows = changes.find_rows(old_base->entry.version.id, base.entry.version.id);
+  if (!other_rows) {
+    if (std::exchange(snapshot_, nullptr)) partitions_.clear();
+    co_return Status();
+  }
+  for (const PendingRowSpan part : divide_by_partition(*other_rows)) {
+    const std::uint32_t index = part.front()->partition;
+    const auto entry = partitions_.find(index);
+    if (entry == partitions_.end() ||
+        entry->second->stored_record != encode_partition(old_base->version->partitions[index])) {
+      continue;
+    }
+    if (!snapshot_) {
+      // The objects of `old_base` may be collected already, so `apply_rows` starts from `base`.
+      snapshot_ = std::move(snapshot);
+      snapshot_expiry_ = make_deadline(kSnapshotLifetime);
+      break;
+    }
+    const Partition& previous = *entry->second;
+    PendingRowList rows;
+    std::ranges::set_difference(part, previous.rows, std::back_inserter(rows), {}, get_row_key,
+                                get_row_key);
+    const auto partition = std::make_shared<Partition>(services, next_counter);
+    partition->stored_record = encode_partition(base.version->partitions[index]);
+    partition->rows = previous.rows;
+    partition->pins = previous.pins;
+    partition->size = previous.size;
+    const auto version = std::make_shared<TableVersion>(*base.version);
+    version->partitions.set_content(index, previous.content);
+    const WriterServices private_services{services.cache, *partition, services.runtime,
+                                          services.throttle};
+    CO_ASSIGN_OR_RETURN(const auto written,
+                        co_await write_pending_rows(private_services, version, rows));
+    partition->content = written->partitions[index].content;
+    entry->second = partition;
+  }
+  co_return Status();
 }
 
 }  // namespace fenceline

@@ -5,6 +5,8 @@
 
 #include "cache/pinned_objects.h"
 #include "transaction/pending_row_writer.h"
+#include "transaction/recent_row_changes.h"
+#include "transaction/write_set.h"
 
 namespace fenceline {
 
@@ -19,6 +21,13 @@ class TableOverlay {
       WriterServices services, std::shared_ptr<const TableVersion> stored,
       const PendingRows& pending, std::uint32_t& next_counter);
 
+  /// Call it before `apply_rows`. It writes the rows that other transactions have committed since
+  /// the previous `base` to a large overlay, so that `apply_rows` need not write all pending rows
+  /// again. `snapshot` defers the collection of the objects of `base`. Errors: as above.
+  Task<Status> follow_commits(WriterServices services, const TableState& base,
+                              std::shared_ptr<const CatalogSnapshot> snapshot,
+                              const RecentRowChanges& changes, std::uint32_t& next_counter);
+
   std::size_t get_memory_size() const { return memory_size_; }
 
  private:
@@ -32,6 +41,11 @@ class TableOverlay {
 
   std::map<std::uint32_t, PartitionPointer> partitions_;
   std::size_t memory_size_ = 0;
+  std::optional<TableState> base_;
+  /// Set while the overlay can reference objects that `base_` no longer has.
+  std::shared_ptr<const CatalogSnapshot> snapshot_;
+  /// A snapshot defers collection only for a limited time, so the overlay is then discarded.
+  Deadline snapshot_expiry_;
 };
 
 }  // namespace fenceline

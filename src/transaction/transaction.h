@@ -53,6 +53,7 @@ class TransactionManager {
   std::atomic<std::uint32_t> table_counter_ = 0;
   ProposedVersions proposed_versions_{catalog_};
   CommitQueue commit_queue_;
+  RecentRowChanges recent_changes_;
 };
 
 enum class ChangeKind : std::uint8_t {
@@ -228,7 +229,8 @@ class Transaction {
   RowLocker row_locker_{
       manager_.catalog_, manager_.proposed_versions_, locks_, write_set_, dependencies_,
       pinned_snapshot_};
-  TableAccess tables_{manager_.catalog_, locks_, write_set_, dependencies_, get_writer_services()};
+  TableAccess tables_{manager_.catalog_, manager_.recent_changes_, locks_, write_set_,
+                      dependencies_,     get_writer_services()};
   /// The last member, because a leader can use `locks_` until it is destroyed.
   std::optional<CommitQueue::Ticket> ticket_;
 };

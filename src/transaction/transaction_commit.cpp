@@ -17,6 +17,24 @@ bool holds_only_intention(const LockSet& locks, const LockTarget& target) {
       [&](LockMode mode) { return locks.holds_lock(target, mode); });
 }
 
+/// Returns nothing if the commit also changes `table` in another way than by pending rows.
+std::optional<PendingRows> collect_pending_rows(
+    TableId table, const WriteSet& leader,
+    std::span<const std::shared_ptr<const SharedChanges>> members) {
+  PendingRows rows;
+  if (leader.is_open(table)) {
+    const OpenTable& own = leader.get_table(table);
+    if (!own.shared || !own.shared->partitions.empty()) return std::nullopt;
+    rows = own.pending_rows;
+  }
+  for (const auto& member : members) {
+    if (const auto entry = member->rows.find(table); entry != member->rows.end())
+      rows.add_rows(entry->second.list_rows());
+  }
+  if (rows.is_empty()) return std::nullopt;
+  return rows;
+}
+
 }  // namespace
 
 void Transaction::enter_commit_queue() {
@@ -93,6 +111,14 @@ Task<Result<PreparedCommit>> Transaction::prepare_changes(std::span<const LockUs
 
   CO_ASSIGN_OR_RETURN(PreparedCommit prepared,
                       co_await prepare_commit(merged, *uploader_, manager_.cache_));
+  for (const auto& [entry, version] : prepared.new_states) {
+    std::optional<PendingRows> rows = collect_pending_rows(entry.id, write_set_, members);
+    if (!rows || version->definition->primary_key.empty()) continue;
+    const TableState& base = merged.get_table(entry.id).base.value();
+    if (base.version->index_summaries == version->index_summaries)
+      manager_.recent_changes_.add_version(base.entry.version.id, entry.version.id,
+                                           *std::move(rows));
+  }
   prepared.changes_definitions |= keeps_locks_;
   // Statements are planned and described without a wait for predecessors, so a change of names or
   // definitions gets no proposed version. The other writers of a shared table need one.
@@ -196,7 +222,9 @@ Task<Result<Lsn>> Transaction::commit(CommitOptions options) {
   const Result<ProposedCommit> proposed = co_await wait_for_proposal(options.check_client);
   ticket_.reset();
   CO_RETURN_IF_ERROR(proposed);
-  co_return co_await proposed->wait_for_decision(limits_, options.check_client);
+  const Result<Lsn> lsn = co_await proposed->wait_for_decision(limits_, options.check_client);
+  if (lsn) uploader_->evict_replaced_files();
+  co_return lsn;
 }
 
 }  // namespace fenceline

@@ -96,7 +96,7 @@ Task<Status> update_table_views(const StatementContext& context, const reply::Ro
                                                         transaction.get_write_set().get_tables()));
   for (const TableId table : tables) {
     CO_RETURN_IF_ERROR(co_await transaction.get_tables().update_view(
-        table, *context.snapshot, context.latest_snapshot != nullptr));
+        table, context.snapshot, context.latest_snapshot != nullptr));
   }
   co_return Status();
 }
