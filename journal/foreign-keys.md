@@ -51,5 +51,5 @@ Single runs of a build without optimization, on a machine with a load above 60, 
 | UPDATE of another column in 100,000 rows | 0.9 s | 2.0 s |
 | INSERT of one row | 20 to 30 ms | 21 to 22 ms |
 
-An UPDATE reads the old values of the key again by row ID, also if it does not assign them. Neither that nor the B-tree of
-values is tuned.
+An UPDATE reads the old values of the key again by row ID, also if it does not assign them. That is not tuned.
+[Feature timings](feature-timings.md) has later figures.

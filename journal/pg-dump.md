@@ -17,6 +17,8 @@ REPEATABLE READ transaction. Here that transaction fails with 40001 after any ex
 `pg_dump` lists the tables before it locks them, and that list has the newest definitions. A staging table that was created after the snapshot would
 be listed and then not exist. So a transaction that has read no table moves its snapshot to the position of its last catalog query.
 
+Only the named tables keep their definitions: see [V284](bug-V284-lock-keeps-other-definitions.md).
+
 ## Traps
 
 - `pg_dump` reads a table of `relkind = 'p'` only through its partitions. A table with partitions of both `PARTITION OF` and `ADD PARTITION` would

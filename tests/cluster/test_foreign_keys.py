@@ -43,6 +43,28 @@ def test_statement_checks_keys_that_it_has_spilled(connection):
 
 
 @pytest.mark.parametrize(
+    "row_count",
+    [250_000, pytest.param(4_000_000, marks=pytest.mark.uninstrumented("two merge passes"))],
+)
+def test_spilled_keys_are_checked_in_key_order(connection, row_count):
+    """In any other order, each chunk of keys would read the whole referenced table."""
+    connection.execute("INSERT INTO bills SELECT 2, generate_series(1, 100000)")
+    connection.execute(
+        f"""CREATE TABLE staging (id bigint PRIMARY KEY, month int, bill int);
+        INSERT INTO staging SELECT n, 2, n * 7919 % 100000
+        FROM generate_series(1::bigint, {row_count}) n;
+        INSERT INTO staging VALUES (0, 3, 0), ({row_count} + 1, 1, 7)"""
+    )
+    add_key = f"ALTER TABLE staging ADD {REFERENCE}"
+    for key in ("(1, 7)", "(3, 0)"):
+        with expect_error("23503") as raised:
+            connection.execute(add_key)
+        assert key in raised.value.diag.message_detail
+        connection.execute(f"DELETE FROM staging WHERE (month, bill) = {key}")
+    connection.execute(add_key)
+
+
+@pytest.mark.parametrize(
     "action",
     ["DROP PARTITION {}", "TRUNCATE PARTITION {}", "EXCHANGE PARTITION {} WITH TABLE staging"],
 )

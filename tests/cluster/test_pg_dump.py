@@ -41,13 +41,15 @@ SCHEMA = r"""
     INSERT INTO invoices (day, customer, total)
     SELECT date '2026-02-09' - n, 1 + n % 2, n FROM generate_series(1, 20) n;
     ALTER TABLE invoices ADD CONSTRAINT small CHECK (total < 100) NOT VALID;
-    INSERT INTO mixed VALUES (1), (2); RESET ROLE;
+    INSERT INTO mixed VALUES (1), (2); REVOKE DELETE ON credits FROM clerk; RESET ROLE;
     ALTER DEFAULT PRIVILEGES FOR ROLE clerk GRANT SELECT ON TABLES TO readers"""
 QUERIES = [
     *(
         f"SELECT * FROM billing.{name} ORDER BY 1"
         for name in ("customers", "invoices", "february", "mixed", "debtors")
     ),
+    "SELECT has_table_privilege('clerk', 'billing.credits', name)"
+    " FROM unnest(ARRAY['DELETE', 'INSERT', 'REFERENCES']) name",
     "SELECT nextval('billing.tickets'), nextval('billing.invoices_id_seq') > 20",
     """SELECT relname, relkind, pg_get_userbyid(relowner), obj_description(oid, 'pg_class'),
         reloptions, relname <> 'february' AND relname NOT LIKE 'invoices_01%'
@@ -150,3 +152,22 @@ def test_only_a_lock_keeps_the_definitions_of_a_snapshot(source):
             writer.execute("REVOKE SELECT ON t FROM reader")
             with expect_error("42501"):
                 holder.execute("TABLE t")
+
+
+def test_lock_keeps_only_the_definitions_that_it_names(source):
+    with source.connect() as writer:
+        writer.execute(
+            """CREATE TABLE named AS SELECT 1 AS id; CREATE TABLE other AS TABLE named;
+            CREATE VIEW named_view AS TABLE named"""
+        )
+        with source.connect_after(writer) as holder:
+            holder.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+            holder.execute("LOCK named_view IN ACCESS SHARE MODE")
+            writer.execute("ALTER TABLE named ADD added int; ALTER TABLE other ADD added int")
+            with source.connect_after(writer) as reader:
+                reader.execute("SELECT added FROM other")
+            for sql in ("TABLE other", "SELECT added FROM other", "COPY other TO STDOUT"):
+                with expect_error("40001"), holder.transaction():
+                    holder.execute(sql)
+            for sql in ("TABLE named", "TABLE named_view"):
+                assert holder.execute(sql).fetchall() == [(1,)]

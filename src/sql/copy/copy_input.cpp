@@ -156,7 +156,7 @@ Task<Status> CopyInput::finish() {
   CO_RETURN_IF_ERROR(co_await start_parsing(std::move(chunk)));
   while (!pending_chunks_.empty()) CO_RETURN_IF_ERROR(co_await insert_oldest_chunk());
   CO_RETURN_IF_ERROR(co_await changes_->finish());
-  co_return references_->finish();
+  co_return co_await references_->finish();
 }
 
 Task<Status> CopyInput::start_parsing(std::string chunk) {

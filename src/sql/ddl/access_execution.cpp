@@ -171,8 +171,9 @@ Status add_user(SystemDefinition& system, const std::string& name) {
 
 Task<Status> change_schema_privileges(Environment& environment, const ChangePrivileges& statement,
                                       const std::vector<UserId>& grantees) {
-  const bool has_usage = statement.privileges == 0 || (statement.privileges & kUsagePrivilege) != 0;
-  if (!statement.is_grant && has_usage) {
+  CO_ASSIGN_OR_RETURN(const std::uint8_t privileges,
+                      resolve_privileges(statement.privileges, kSchemaPrivileges));
+  if (!statement.is_grant && (privileges & kUsagePrivilege) != 0) {
     co_return make_error(
         ErrorCode::kFeatureNotSupported,
         "REVOKE USAGE or ALL on a schema is not supported: every user may use every schema; "
@@ -181,17 +182,20 @@ Task<Status> change_schema_privileges(Environment& environment, const ChangePriv
   const std::function<bool(const SessionAuthorization&)> is_owner =
       std::bind_front(owns_schemas, statement.schemas);
   const SessionAuthorization& role = *environment.context.authorization;
-  if (statement.privileges == kUsagePrivilege && !role.is_superuser && is_owner(role))
-    co_return Status();
+  if (privileges == kUsagePrivilege && !role.is_superuser && is_owner(role)) co_return Status();
   CO_ASSIGN_OR_RETURN(SystemDefinition system,
                       co_await lock_for_change(environment, "change schema privileges", is_owner));
   for (const std::string& name : statement.schemas) {
     const auto schema = system.schemas.find(name);
     if (schema == system.schemas.end()) co_return make_undefined_schema_error(name);
-    if (statement.privileges == kUsagePrivilege) continue;
+    if (privileges == kUsagePrivilege) continue;
     for (const UserId grantee : grantees) {
       schema->second.creators.erase(grantee);
-      if (statement.is_grant) schema->second.creators.insert(grantee);
+      if (grantee == schema->second.owner) {
+        schema->second.owner_can_create = statement.is_grant;
+      } else if (statement.is_grant) {
+        schema->second.creators.insert(grantee);
+      }
     }
   }
   co_return co_await store_system_definition(environment.get_transaction(), system);
@@ -200,12 +204,12 @@ Task<Status> change_schema_privileges(Environment& environment, const ChangePriv
 /// A dump repeats the grants of a table for each of its partitions.
 bool repeats_grants(const ChangePrivileges& statement, const std::vector<UserId>& grantees,
                     const TableDefinition& table) {
-  std::vector<Grant> grants = table.grants;
+  const Result<std::uint8_t> privileges = resolve_privileges(statement.privileges, kAllPrivileges);
+  if (!privileges) return false;
+  TableDefinition changed = table;
   for (const UserId grantee : grantees)
-    update_grants(grants, grantee,
-                  statement.privileges == 0 ? kAllPrivileges : statement.privileges,
-                  statement.is_grant);
-  return grants == table.grants;
+    update_grants(changed, grantee, *privileges, statement.is_grant);
+  return changed.grants == table.grants;
 }
 
 Task<Status> change_table_privileges(Environment& environment, const ChangePrivileges& statement,
@@ -229,15 +233,11 @@ Task<Status> change_table_privileges(Environment& environment, const ChangePrivi
   }
   for (const TableState& table : tables | std::views::values) {
     TableEditor editor(environment.get_transaction(), table);
-    const std::uint8_t all_privileges = get_all_privileges(editor.get_definition());
-    if ((statement.privileges & ~all_privileges) != 0)
-      co_return make_error(ErrorCode::kInvalidGrantOperation,
-                           "invalid privilege type for relation {}", table.entry.name.name);
-    for (const UserId grantee : grantees) {
-      update_grants(editor.edit_definition().grants, grantee,
-                    statement.privileges == 0 ? all_privileges : statement.privileges,
-                    statement.is_grant);
-    }
+    CO_ASSIGN_OR_RETURN(
+        const std::uint8_t privileges,
+        resolve_privileges(statement.privileges, get_all_privileges(editor.get_definition())));
+    for (const UserId grantee : grantees)
+      update_grants(editor.edit_definition(), grantee, privileges, statement.is_grant);
     editor.finish();
   }
   co_return Status();
@@ -289,7 +289,9 @@ Task<Status> execute(Environment& environment, const SetSchemaOwner& statement) 
                       co_await lock_for_change(environment, "change the owner of a schema"));
   const auto schema = system.schemas.find(statement.name);
   if (schema == system.schemas.end()) co_return make_undefined_schema_error(statement.name);
-  schema->second.owner = owner;
+  SchemaDefinition& definition = schema->second;
+  definition.owner_can_create |= definition.creators.erase(owner) > 0;
+  definition.creators.erase(std::exchange(definition.owner, owner));
   co_return co_await store_system_definition(environment.get_transaction(), system);
 }
 
@@ -381,12 +383,10 @@ Task<Status> execute(Environment& environment, const DropUser& statement) {
 }
 
 Task<Status> execute(Environment& environment, const ChangePrivileges& statement) {
-  const std::uint8_t valid_privileges =
-      statement.is_on_schemas ? kSchemaPrivileges : kAllPrivileges | kSequencePrivileges;
-  if ((statement.privileges & ~valid_privileges) != 0) {
-    co_return make_error(ErrorCode::kInvalidGrantOperation, "invalid privilege type for a {}",
-                         statement.is_on_schemas ? "schema" : "table");
-  }
+  // A schema may have no relation, and a named relation may be of either kind.
+  if (statement.tables.empty() && !statement.is_on_schemas)
+    CO_RETURN_IF_ERROR(resolve_privileges(
+        statement.privileges, statement.is_on_sequences ? kSequencePrivileges : kAllPrivileges));
   CO_ASSIGN_OR_RETURN(const std::vector<UserId> grantees,
                       co_await lock_grantees(environment, statement.users));
   const auto change_privileges =

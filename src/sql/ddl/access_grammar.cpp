@@ -95,16 +95,10 @@ constexpr auto drop_user =
     build<DropUser>("drop role|drop user"_k >> flag("if exists"_k, &DropUser::if_exists) >>
                     comma_separated(identifier[append(&DropUser::names)]));
 
-constexpr auto add_privileges(std::uint8_t privileges) {
-  return [privileges](auto& context) { x3::_val(context).privileges |= privileges; };
-}
-
 constexpr auto privilege =
-    ("create"_k[add_privileges(kCreatePrivilege)] | "usage"_k[add_privileges(kUsagePrivilege)] |
-     "select"_k[add_privileges(kSelectPrivilege)] | "insert"_k[add_privileges(kInsertPrivilege)] |
-     "update"_k[add_privileges(kUpdatePrivilege)] | "delete"_k[add_privileges(kDeletePrivilege)] |
-     "truncate"_k[add_privileges(kTruncatePrivilege)] |
-     unsupported("references|trigger|maintain|connect|temporary|temp|execute", "the {} privilege") |
+    ((&"create|usage|select|insert|update|delete|truncate|references|trigger|maintain"_k >>
+      label[append(&ChangePrivileges::privileges)]) |
+     unsupported("connect|temporary|temp|execute", "the {} privilege") |
      unsupported("grant option for")) >>
     -unsupported("(", "a column privilege");
 

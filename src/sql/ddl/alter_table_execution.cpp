@@ -23,9 +23,10 @@ Status skip_error(Environment& environment, Status status, ErrorCode code, bool 
 Task<Result<EncodedKey>> evaluate_bound(const Environment& environment,
                                         const TableDefinition& table,
                                         const std::string& expression) {
-  const DataType type = table.get_column(table.partition_column).type;
+  const ColumnDefinition& column = table.get_column(table.partition_column);
   CO_ASSIGN_OR_RETURN(const Value value, co_await environment.planner.evaluate_constant(
-                                             expression, type, environment.context));
+                                             expression, column.type, environment.context));
+  CO_RETURN_IF_ERROR(co_await check_column_value(environment, column, value));
   if (!is_null(value)) co_return encode_key_value(value);
   if (table.partition_method == PartitionMethod::kList) {
     co_return make_error(ErrorCode::kFeatureNotSupported, "a partition for NULL is not supported");
@@ -132,7 +133,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const A
   // Its NOT NULL constraint follows its values.
   column.is_nullable |= is_generated;
   if (is_new && !is_generated && editor.has_rows())
-    CO_RETURN_IF_ERROR(co_await check_initial_value(environment, column));
+    CO_RETURN_IF_ERROR(co_await check_column_value(environment, column, column.initial_value));
   CO_RETURN_IF_ERROR(skip_error(environment, editor.add_column(std::move(column)),
                                 ErrorCode::kDuplicateColumn, action.if_not_exists));
   if (!is_new) co_return Status();

@@ -112,6 +112,7 @@ Task<Status> convert_default(Environment& environment, const ColumnDefinition& f
         name, false, {{.kind = SequenceOption::Kind::kType, .type = column.type}}};
     co_return co_await execute(environment, statement);
   }
+  if (column.is_generated()) co_return Status();
   column.default_expression = get_domain_default(column);
   if (former.default_expression == get_domain_default(former)) co_return Status();
   std::string expression = former.default_expression;
@@ -185,7 +186,13 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   if (!keeps_values)
     co_return co_await recompute_column(environment, editor, column,
                                         format_check(table, value.stored));
+  // An operator such as << gives another result for a wider integer.
+  const bool changes_operators = dialect::is_integer(column.type) && column.type != former->type;
   *former = column;
+  for (const CheckDefinition& check : changed.checks) {
+    if (changes_operators && check.is_validated && std::ranges::contains(check.columns, column.id))
+      CO_RETURN_IF_ERROR(co_await validate_rows(environment, editor, check));
+  }
   co_return Status();
 }
 

@@ -57,9 +57,10 @@ Task<Result<ColumnDefinition>> make_column(Environment& environment,
   co_return column;
 }
 
-Task<Status> check_initial_value(const Environment& environment, const ColumnDefinition& column) {
+Task<Status> check_column_value(const Environment& environment, const ColumnDefinition& column,
+                                const Value& value) {
   if (column.domain == nullptr) co_return Status();
-  const std::vector<Value> row{column.initial_value};
+  const std::vector<Value> row{value};
   const RowBatch rows = make_row_batch({&column.type, 1}, {&row, 1});
   const auto table = std::make_shared<const TableDefinition>(define_domain_table(*column.domain));
   co_return co_await check_new_rows(environment.context, "", table, rows);

@@ -23,13 +23,6 @@ Status check_key_name(const TableEditor& editor, std::string_view name) {
   return check_name_unused(editor, name);
 }
 
-Task<Status> validate_rows(const Environment& environment, const TableEditor& editor,
-                           const CheckDefinition& check) {
-  if (!editor.has_rows()) co_return Status();
-  const auto table = std::make_shared<const TableVersion>(editor.make_version());
-  co_return co_await validate_check(environment.context, editor.get_name(), table, check);
-}
-
 Task<Status> add_not_null(TableEditor& editor, const Constraint& constraint) {
   CO_ASSIGN_OR_RETURN(ColumnDefinition* const column, editor.find_column(constraint.columns[0]));
   if (!constraint.name.empty()) {
@@ -56,6 +49,13 @@ std::string choose_check_name(const TableEditor& editor, const CheckDefinition& 
 }
 
 }  // namespace
+
+Task<Status> validate_rows(const Environment& environment, const TableEditor& editor,
+                           const CheckDefinition& check) {
+  if (!editor.has_rows()) co_return Status();
+  const auto table = std::make_shared<const TableVersion>(editor.make_version());
+  co_return co_await validate_check(environment.context, editor.get_name(), table, check);
+}
 
 Status add_check(TableEditor& editor, CheckDefinition check) {
   RETURN_IF_ERROR(check_name_unused(editor, check.name));

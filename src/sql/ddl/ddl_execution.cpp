@@ -27,10 +27,15 @@ Task<Result<std::optional<TableState>>> Environment::lock_owned_table(const Tabl
 Task<Result<std::optional<TableState>>> Environment::lock_owned_relation(const TableName& name,
                                                                          RelationKinds kinds,
                                                                          bool if_exists) {
+  return lock_permitted_relation(name, kinds, kOwnership, if_exists);
+}
+
+Task<Result<std::optional<TableState>>> Environment::lock_permitted_relation(
+    const TableName& name, RelationKinds kinds, std::uint8_t privileges, bool if_exists) {
   CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, name));
   if (parent) co_return make_partition_change_error(parent->name);
   CO_ASSIGN_OR_RETURN(std::optional<TableState> relation,
-                      co_await lock_relation(context, name, kOwnership));
+                      co_await lock_relation(context, name, privileges));
   if (!relation || relation->version->definition->user_type != nullptr) {
     CO_RETURN_IF_ERROR(skip_if(if_exists, make_undefined_table_error(name)));
     co_return std::nullopt;

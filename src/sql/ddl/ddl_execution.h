@@ -43,6 +43,11 @@ struct Environment {
   Task<Result<std::optional<TableState>>> lock_owned_relation(const TableName& name,
                                                               RelationKinds kinds,
                                                               bool if_exists = false);
+  /// The same for a user with `privileges`.
+  Task<Result<std::optional<TableState>>> lock_permitted_relation(const TableName& name,
+                                                                  RelationKinds kinds,
+                                                                  std::uint8_t privileges,
+                                                                  bool if_exists = false);
 
   /// Returns an editor that can validate CHECK constraints.
   TableEditor make_editor(const TableState& table) const;
@@ -70,8 +75,9 @@ Task<Result<std::pair<std::string, Value>>> evaluate_default(const Environment& 
 /// The caller adds the sequence, the generation expression and the constraints.
 Task<Result<ColumnDefinition>> make_column(Environment& environment,
                                            const ColumnSpecification& specification);
-/// Checks the value that existing rows get for `column` against its domain.
-Task<Status> check_initial_value(const Environment& environment, const ColumnDefinition& column);
+/// Checks `value` against the domain of `column`, if that has one.
+Task<Status> check_column_value(const Environment& environment, const ColumnDefinition& column,
+                                const Value& value);
 
 // column_changes.cpp
 Task<Status> apply_action(Environment& environment, TableEditor& editor,
@@ -138,6 +144,9 @@ Task<Status> check_repeated_action(Environment& environment, const TableState& p
 std::unexpected<Error> make_partition_change_error(std::string_view parent_name);
 
 // constraint_execution.cpp
+/// Errors: kCheckViolation if a row of the table violates `check`.
+Task<Status> validate_rows(const Environment& environment, const TableEditor& editor,
+                           const CheckDefinition& check);
 
 Task<Status> apply_action(Environment& environment, TableEditor& editor, const Constraint& action);
 Task<Status> apply_action(Environment& environment, TableEditor& editor,

@@ -455,8 +455,8 @@ struct DropUser {
 /// GRANT or REVOKE.
 struct ChangePrivileges {
   bool is_grant = false;
-  /// 0 for ALL.
-  std::uint8_t privileges = 0;
+  /// Keywords in lower case. Empty for ALL.
+  std::vector<std::string> privileges;
   std::vector<TableName> tables;
   /// The target is each of `schemas` itself, instead of all its tables.
   bool is_on_schemas = false;

@@ -141,9 +141,9 @@ Task<Status> add_foreign_key(Environment& environment, TableEditor& editor,
     co_return make_error(ErrorCode::kFeatureNotSupported,
                          "a foreign key to a partition is not supported; refer to table \"{}\"",
                          parent->name);
-  CO_ASSIGN_OR_RETURN(
-      const TableState state,
-      co_await lock_table(environment.context, reference.table, kAllPrivileges, kNewReferenceLock));
+  CO_ASSIGN_OR_RETURN(const TableState state,
+                      co_await lock_table(environment.context, reference.table,
+                                          kReferencesPrivilege, kNewReferenceLock));
   const TableDefinition& referenced =
       state.entry.id == editor.get_id() ? table : *state.version->definition;
   key.referenced_table = state.entry.id;

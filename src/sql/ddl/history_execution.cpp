@@ -53,6 +53,21 @@ Task<Status> restore_partition_tables(Environment& environment, const RestoreTab
   co_return co_await check_partition_table_names(environment.context, editor);
 }
 
+/// Checks the values that the rows of the restored partition `name` get in columns that are newer
+/// than `past`.
+Task<Status> check_added_columns(const Environment& environment, TableEditor& editor,
+                                 const TableState& past, std::string_view name) {
+  CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(name));
+  if (past.entry.id != editor.get_id() ||
+      editor.get_partitions().get_view(index).content.is_empty())
+    co_return Status();
+  for (const ColumnDefinition& column : editor.get_definition().columns) {
+    if (column.id >= past.version->definition->next_column_id)
+      CO_RETURN_IF_ERROR(co_await check_column_value(environment, column, column.initial_value));
+  }
+  co_return Status();
+}
+
 Task<Status> restore_as_new_table(Environment& environment, const RestoreTable& statement,
                                   const TableState& past, const CatalogSnapshot& past_snapshot) {
   const Lsn lsn = past_snapshot.get_lsn();
@@ -109,7 +124,10 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
                                : editor.restore_table(past, lsn);
     CO_RETURN_IF_ERROR(co_await std::move(restore));
     CO_RETURN_IF_ERROR(co_await restore_partition_tables(environment, statement, editor, past));
-    if (!statement.partition_name) {
+    if (statement.partition_name) {
+      CO_RETURN_IF_ERROR(
+          co_await check_added_columns(environment, editor, past, *statement.partition_name));
+    } else {
       CO_RETURN_IF_ERROR(co_await update_restored_types(environment, editor, statement.as_of));
       CO_RETURN_IF_ERROR(
           co_await restore_owned_sequences(environment, editor, past, past_snapshot));

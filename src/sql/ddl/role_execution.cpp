@@ -204,10 +204,10 @@ Task<Status> execute(Environment& environment, const SetRoleSetting& statement) 
 
 Task<Status> execute(Environment& environment, const ChangeDefaultPrivileges& statement) {
   const ChangePrivileges& change = statement.change;
-  const std::uint8_t all_privileges = change.is_on_sequences ? kSequencePrivileges : kAllPrivileges;
-  if ((change.privileges & ~all_privileges) != 0)
-    co_return make_error(ErrorCode::kInvalidGrantOperation,
-                         "invalid privilege type for a relation");
+  CO_ASSIGN_OR_RETURN(
+      const std::uint8_t privileges,
+      resolve_privileges(change.privileges,
+                         change.is_on_sequences ? kSequencePrivileges : kAllPrivileges));
   const std::vector<std::string> empty_name{""};
   const std::vector<std::string>& roles = statement.roles.empty() ? empty_name : statement.roles;
   const std::vector<std::string>& schemas =
@@ -235,8 +235,8 @@ Task<Status> execute(Environment& environment, const ChangeDefaultPrivileges& st
           co_return make_error(ErrorCode::kFeatureNotSupported,
                                "revoking the privileges of an owner is not supported");
         if (grantee == role->id) continue;
-        update_grants(role->default_grants[{schema, change.is_on_sequences}], grantee,
-                      change.privileges == 0 ? all_privileges : change.privileges, change.is_grant);
+        update_grants(role->default_grants[{schema, change.is_on_sequences}], grantee, privileges,
+                      change.is_grant);
       }
     }
     std::erase_if(role->default_grants, [](const auto& entry) { return entry.second.empty(); });

@@ -3,6 +3,7 @@
 #include "common/concurrency.h"
 #include "sql/ddl/type_uses.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/table_locking.h"
 
@@ -184,11 +185,11 @@ Task<Status> set_owner_with_sequences(Environment& environment, TableEditor& rel
                          "cannot change owner of sequence \"{}\", which is linked to a table",
                          relation.get_name().name);
   }
-  relation.set_owner(owner);
+  transfer_ownership(relation.edit_definition(), owner);
   CO_ASSIGN_OR_RETURN(const auto owned, co_await lock_owned_sequences(environment, relation));
   for (const TableState& sequence : owned) {
     TableEditor editor(environment.get_transaction(), sequence);
-    editor.set_owner(owner);
+    transfer_ownership(editor.edit_definition(), owner);
     editor.finish();
   }
   co_return Status();

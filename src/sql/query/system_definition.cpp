@@ -96,6 +96,7 @@ std::string encode_system_definition(const SystemDefinition& definition) {
     for (const UserId creator : schema.creators) encoded.add_creators(creator.value);
     encoded.set_comment(schema.comment);
     encoded.set_owner(schema.owner.value);
+    encoded.set_owner_cannot_create(!schema.owner_can_create);
   }
   message.set_next_user_id(definition.next_user_id.value);
   return message.SerializeAsString();
@@ -117,6 +118,7 @@ Result<SystemDefinition> decode_system_definition(std::string_view bytes) {
     SchemaDefinition& decoded =
         schemas.try_emplace(schemas.end(), std::string(schema.name()))->second;
     decoded.comment = schema.comment();
+    decoded.owner_can_create = !schema.owner_cannot_create();
     if (schema.owner() != 0) decoded.owner = {schema.owner()};
     for (const std::uint32_t creator : schema.creators()) decoded.creators.insert({creator});
   }

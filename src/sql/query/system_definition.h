@@ -47,6 +47,7 @@ struct SchemaDefinition {
   std::string comment;
   /// The first superuser, in a database whose schemas had no owners.
   UserId owner{1};
+  bool owner_can_create = true;
 };
 
 /// The users and the schemas, by name. Immutable once shared.

@@ -162,8 +162,8 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   Task<Status> start_table_output(const TableEntry& entry) {
     session_.transaction.record_read(true, nullptr);
     if (context_.latest_snapshot)
-      CO_RETURN_IF_ERROR(
-          co_await check_definition_current(context_, copy_.table, kSelectPrivilege));
+      CO_RETURN_IF_ERROR(co_await session_.transaction.check_definition(
+          context_, entry.id, copy_.table, kSelectPrivilege));
     CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(context_, entry));
     if (table->definition->user_type) co_return make_undefined_table_error(copy_.table);
     const TableDefinition& definition = *table->definition;

@@ -13,8 +13,8 @@ constexpr std::string_view kCommand = "LOCK TABLE";
 
 /// Any one of them permits `mode`.
 std::uint8_t get_sufficient_privileges(LockMode mode) {
-  if (mode == LockMode::kAccessShare) return kAllPrivileges;
-  return kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege |
+  if (mode == LockMode::kAccessShare) return kAllPrivileges & ~kReferencesPrivilege;
+  return kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege | kMaintainPrivilege |
          (mode <= LockMode::kRowExclusive ? kInsertPrivilege : 0);
 }
 
@@ -35,7 +35,22 @@ Task<Status> lock_named_table(StatementContext& context, const TableName& name, 
                                                                                 lock.wait_policy);
 }
 
-/// A reader blocks no DDL. It instead keeps the definitions of its snapshot, as the lock would.
+/// The lock of a view covers its sources.
+Task<Status> hold_relation(SessionTransaction& transaction, const StatementContext& context,
+                           TableId id) {
+  for (std::vector pending{id}; !pending.empty();) {
+    const TableEntry* entry = find_table_by_id(context, pending.back());
+    pending.pop_back();
+    if (entry == nullptr || !transaction.hold_relation(entry->id)) continue;
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+    if (!version->definition->view) continue;
+    for (const ViewSource& source : version->definition->view->sources)
+      pending.push_back(source.table);
+  }
+  co_return Status();
+}
+
+/// A reader blocks no DDL. It instead keeps the definitions of `names`, as the lock would.
 Task<Status> hold_definitions(SessionState& session, const std::vector<TableName>& names) {
   // The first context pins a snapshot if there is none.
   CO_RETURN_IF_ERROR(co_await session.make_context());
@@ -45,9 +60,11 @@ Task<Status> hold_definitions(SessionState& session, const std::vector<TableName
     CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, name));
     CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, parent.value_or(name)));
     CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
-    if (get_privileges(*context.authorization, *version->definition) == 0)
+    if ((get_privileges(*context.authorization, *version->definition) &
+         get_sufficient_privileges(LockMode::kAccessShare)) == 0)
       co_return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for table {}",
                            name.name);
+    CO_RETURN_IF_ERROR(co_await hold_relation(session.transaction, context, entry->id));
   }
   co_return Status();
 }

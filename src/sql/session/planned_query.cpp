@@ -50,8 +50,8 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
 
   for (const TableDependency& table : plan_->get_table_dependencies()) {
     if (context.latest_snapshot)
-      CO_RETURN_IF_ERROR(co_await check_definition_current(
-          context, table.name, table.view_owner ? 0 : table.privileges));
+      CO_RETURN_IF_ERROR(co_await session.transaction.check_definition(
+          context, table.id, table.name, table.view_owner ? 0 : table.privileges));
     CO_RETURN_IF_ERROR(check_privileges(*context.authorization, table));
   }
   if (context.latest_snapshot) {
@@ -88,7 +88,7 @@ Task<Status> PlannedQuery::replace_plan(SessionState& session, const StatementCo
       co_await session.planner.plan_query(sql_, declared_types_, context);
   if (!plan && context.latest_snapshot) {
     // The error may stem from an outdated definition, such as one that lacks a new column.
-    StatementContext latest_context = context;
+    StatementContext latest_context = session.transaction.remove_held_position(context);
     latest_context.snapshot = context.latest_snapshot;
     if (latest_context.snapshot->get_lsn() != context.snapshot->get_lsn()) {
       const auto latest_plan =

@@ -81,6 +81,7 @@ void SessionTransaction::forget_snapshot() {
   has_taken_snapshot_ = has_read_snapshot_ = is_snapshot_latest_ = false;
   catalog_snapshot_.reset();
   has_read_table_ = holds_definitions_ = false;
+  held_relations_.clear();
 }
 
 void SessionTransaction::record_read(bool reads_table,
@@ -93,6 +94,19 @@ void SessionTransaction::hold_definitions() {
   FENCELINE_ASSERT(pinned_snapshot_ && !writer_);
   if (!std::exchange(holds_definitions_, true) && !has_read_table_ && catalog_snapshot_)
     pinned_snapshot_ = catalog_snapshot_;
+}
+
+StatementContext SessionTransaction::remove_held_position(StatementContext context) const {
+  if (holds_definitions_ && !context.settings->as_of) context.past_tables = nullptr;
+  return context;
+}
+
+Task<Status> SessionTransaction::check_definition(const StatementContext& context, TableId relation,
+                                                  const TableName& name,
+                                                  std::uint8_t privileges) const {
+  if (held_relations_.contains(relation)) co_return Status();
+  const StatementContext current_context = remove_held_position(context);
+  co_return co_await check_definition_current(current_context, name, privileges);
 }
 
 Status SessionTransaction::check_writable(std::string_view command) const {

@@ -6,11 +6,13 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
+#include "sql/query/authorization.h"
 #include "sql/query/constraint_modes.h"
 #include "sql/session/described_tables.h"
 #include "sql/session/session.h"
@@ -70,6 +72,14 @@ class SessionTransaction {
   /// snapshot first advances to the one whose definitions it has last seen in those catalogs.
   void hold_definitions();
   bool holds_definitions() const { return holds_definitions_; }
+  /// Follows `hold_definitions`. Exempts `relation` from `check_definition`. Returns false if it
+  /// already was.
+  bool hold_relation(TableId relation) { return held_relations_.insert(relation).second; }
+  /// Returns `context` without the past position of `hold_definitions`.
+  StatementContext remove_held_position(StatementContext context) const;
+  /// `check_definition_current` for the `relation` that a statement reads as `name`.
+  Task<Status> check_definition(const StatementContext& context, TableId relation,
+                                const TableName& name, std::uint8_t privileges) const;
 
   /// Null until the transaction writes.
   Transaction* find_writer() const { return writer_.get(); }
@@ -157,6 +167,7 @@ class SessionTransaction {
   std::shared_ptr<const CatalogSnapshot> catalog_snapshot_;
   bool has_read_table_ = false;
   bool holds_definitions_ = false;
+  std::set<TableId> held_relations_;
   std::shared_ptr<Transaction> writer_;
   std::uint64_t change_sequence_ = 0;
   DescribedTables described_tables_;

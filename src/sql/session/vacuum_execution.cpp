@@ -13,7 +13,7 @@ constexpr std::string_view kCommand = "VACUUM FULL";
 
 using TableRewrite = std::function<Task<Status>(Transaction&, const TableState&)>;
 
-Task<Result<std::vector<TableName>>> list_owned_tables(SessionState& session) {
+Task<Result<std::vector<TableName>>> list_maintainable_tables(SessionState& session) {
   CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
   std::vector<TableName> names;
   for (const TableEntry* entry : list_tables(context)) {
@@ -24,7 +24,7 @@ Task<Result<std::vector<TableName>>> list_owned_tables(SessionState& session) {
       });
     };
     // A sequence has no rows.
-    if (check_privileges(*context.authorization, *version->definition, "", kOwnership) &&
+    if (check_privileges(*context.authorization, *version->definition, "", kMaintainPrivilege) &&
         (std::ranges::any_of(version->partitions.get_pages(), has_rows) ||
          !version->merged_segments.empty())) {
       names.push_back({entry->name.schema, entry->name.name});
@@ -38,7 +38,8 @@ Task<Status> commit_rewrite(SessionState& session, const TableName& name, TableR
   CO_ASSIGN_OR_RETURN(const auto writer, session.get_writer(kCommand));
   context.transaction = writer.get();
   ddl::Environment environment{std::move(context), session.planner, session.notices};
-  CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_table(name));
+  CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_permitted_relation(
+                                            name, ddl::RelationKinds::kTable, kMaintainPrivilege));
   CO_RETURN_IF_ERROR(co_await rewrite(*writer, *table));
   co_return co_await session.commit_transaction();
 }
@@ -70,7 +71,7 @@ Task<Status> rewrite_tables(SessionState& session, std::vector<TableName> tables
                          "VACUUM cannot run inside a transaction block");
   }
   if (tables.empty()) {
-    CO_ASSIGN_OR_RETURN(tables, co_await list_owned_tables(session));
+    CO_ASSIGN_OR_RETURN(tables, co_await list_maintainable_tables(session));
   }
   for (const TableName& name : tables) {
     for (std::optional<EncodedKey> next_bound = ""; next_bound;) {

@@ -266,6 +266,7 @@ Task<Status> ReferenceCheck::validate_rows(std::shared_ptr<const TableVersion> t
       std::bind_front(collect_keys, std::ref(transaction_), std::span(indexes), std::ref(keys));
   for (const std::size_t partition : scan.get_partitions())
     CO_RETURN_IF_ERROR(co_await visit_partition_rows(scan, partition, add_keys));
+  CO_RETURN_IF_ERROR(co_await keys.finish_input(transaction_));
   co_return co_await check_keys_exist(keys, false);
 }
 

@@ -9,6 +9,7 @@
 #include "sql/dialect/foreign_keys/reference_check.h"
 #include "sql/query/authorization.h"
 #include "sql/query/lexer.h"
+#include "sql/query/privileges.h"
 #include "sql/query/table_locking.h"
 #include "transaction/row_search.h"
 #include "transaction/unique_check.h"
@@ -151,6 +152,11 @@ Task<Status> run_action(StatementContext& context, const ReferenceEvent& event,
   Transaction& transaction = *context.transaction;
   const TableName name{table.entry.name.schema, table.entry.name.name};
   CO_RETURN_IF_ERROR(co_await lock_table(context, name, 0, kRowChangeLock));
+  // An action has the privileges of the owner of the table that it changes.
+  const TableDefinition& definition = *table.version->definition;
+  CO_RETURN_IF_ERROR(
+      check_privileges(assume_role(*context.authorization, definition.owner), definition, name.name,
+                       cascades_deletion(event) ? kDeletePrivilege : kUpdatePrivilege));
   for (std::size_t index = 0; index < count_action_inputs(event); ++index) {
     CO_RETURN_IF_ERROR(co_await transaction.get_tables().flush_rows());
     CO_ASSIGN_OR_RETURN(CheckedRows input, co_await read_action_input(transaction, event, index));
@@ -250,6 +256,7 @@ Task<Status> enforce_deferred_references(const StatementContext& context,
     ReferenceEvent merged{group[0]->kind, group[0]->referencing_table, group[0]->foreign_key};
     for (const ReferenceEvent* event : group)
       CO_RETURN_IF_ERROR(co_await merge_event(*context.transaction, *event, merged));
+    CO_RETURN_IF_ERROR(co_await merged.keys.finish_input(*context.transaction));
     CO_RETURN_IF_ERROR(co_await check_event(context, merged, true));
   }
   co_return Status();

@@ -1,34 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
-#include "transaction/spill_file.h"
-#include "transaction/transaction.h"
+#include "sql/dialect/foreign_keys/key_set.h"
 
 namespace fenceline {
-
-/// Encoded keys in bounded memory. Each chunk is sorted and distinct, and all but the last are on
-/// disk.
-class KeySet {
- public:
-  bool is_empty() const { return get_chunk_count() == 0; }
-  std::size_t get_chunk_count() const { return spilled_chunks_.size() + (keys_.empty() ? 0 : 1); }
-  std::size_t get_memory_size() const { return memory_size_; }
-
-  void add_key(const EncodedKey& key);
-  /// Call it after each batch of keys. Errors: those of `SpillFile`.
-  Task<Status> spill_if_full(Transaction& transaction);
-  Task<Result<std::vector<EncodedKey>>> read_chunk(Transaction& transaction,
-                                                   std::size_t index) const;
-
- private:
-  Status spill_keys(const std::filesystem::path& directory);
-
-  absl::btree_set<EncodedKey> keys_;
-  std::size_t memory_size_ = 0;
-  std::unique_ptr<SpillFile> file_;
-  std::vector<SpilledChunk> spilled_chunks_;
-};
 
 /// The changes of one kind that one statement has made to the values of one foreign key.
 struct ReferenceEvent {

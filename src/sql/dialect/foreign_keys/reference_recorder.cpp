@@ -107,15 +107,16 @@ Task<Status> ReferenceRecorder::record_changes(const ColumnVector* row_ids, cons
   co_return memory_.resize(memory_size);
 }
 
-Status ReferenceRecorder::finish() {
+Task<Status> ReferenceRecorder::finish() {
   memory_.shrink(0);
   for (Observer& observer : std::exchange(observers_, {})) {
+    CO_RETURN_IF_ERROR(co_await observer.event.keys.finish_input(transaction_));
     if (observer.event.keys.is_empty() && !observer.event.has_partial_null) continue;
     const auto event = std::make_shared<const ReferenceEvent>(std::move(observer.event));
-    RETURN_IF_ERROR(
+    CO_RETURN_IF_ERROR(
         transaction_.get_references().statement.add_event(event, event->get_memory_size()));
   }
-  return {};
+  co_return Status();
 }
 
 }  // namespace fenceline

@@ -24,7 +24,7 @@ class ReferenceRecorder {
                               const ColumnVector* new_row_flags);
 
   /// Leaves the events in the transaction, for `enforce_statement_references`.
-  [[nodiscard]] Status finish();
+  Task<Status> finish();
 
  private:
   struct Observer {

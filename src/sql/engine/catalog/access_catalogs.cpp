@@ -33,13 +33,16 @@ void add_schema_rows(const ExecutionState& state, ViewRows& rows) {
     std::vector<Grant> grants{{kPublicUserId, kUsagePrivilege}};
     for (const UserId creator : schema.creators)
       update_grants(grants, creator, kCreatePrivilege, true);
+    const std::uint8_t owner_privileges =
+        schema.owner_can_create ? kSchemaPrivileges : kUsagePrivilege;
     const Oid owner = state.objects->get_user_oid(schema.owner);
     rows.add_row({{"oid", oid},
                   {"nspname", name},
                   {"nspowner", owner},
-                  {"nspacl", schemas.contains(name) ? format_access_list(*state.objects, owner,
-                                                                         kSchemaPrivileges, grants)
-                                                    : Value()}});
+                  {"nspacl", schemas.contains(name)
+                                 ? format_access_list(*state.objects, owner, kSchemaPrivileges,
+                                                      owner_privileges, grants)
+                                 : Value()}});
   }
 }
 
@@ -86,7 +89,7 @@ void add_default_privilege_rows(const ExecutionState& state, ViewRows& rows) {
                     {"defaclrole", role},
                     {"defaclnamespace", is_global ? 0 : state.objects->schemas.at(scope.schema)},
                     {"defaclobjtype", scope.is_for_sequences ? "S" : "r"},
-                    {"defaclacl", format_access_list(*state.objects, role,
+                    {"defaclacl", format_access_list(*state.objects, role, all_privileges,
                                                      is_global ? all_privileges : 0, grants)}});
     }
   }
@@ -97,8 +100,8 @@ Value get_default_access_list(Call call) {
   static const std::map<std::string, std::uint8_t> kPrivileges{
       {"r", kAllPrivileges}, {"s", kSequencePrivileges}, {"n", kSchemaPrivileges}};
   const auto entry = kPrivileges.find(call.get_text(0));
-  return format_access_list(*call.objects, call.get_oid(1),
-                            entry == kPrivileges.end() ? 0 : entry->second, {});
+  const std::uint8_t privileges = entry == kPrivileges.end() ? 0 : entry->second;
+  return format_access_list(*call.objects, call.get_oid(1), privileges, privileges, {});
 }
 
 /// Argument `index` is a name or an OID.
@@ -122,7 +125,7 @@ Value test_privileges(Call call, const std::map<std::string_view, bool>& held) {
   bool has_any = false;
   for (const std::string_view word :
        absl::StrSplit(call.get_text(call.arguments.size() - 1), ',')) {
-    const auto entry = held.find(absl::AsciiStrToUpper(absl::StripAsciiWhitespace(word)));
+    const auto entry = held.find(absl::AsciiStrToLower(absl::StripAsciiWhitespace(word)));
     if (entry == held.end())
       throw_error(ErrorCode::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", word);
     has_any |= entry->second;
@@ -132,13 +135,6 @@ Value test_privileges(Call call, const std::map<std::string_view, bool>& held) {
 
 template <std::uint8_t kValidPrivileges>
 Value test_relation(Call call) {
-  constexpr auto kNames =
-      std::to_array<std::pair<std::string_view, std::uint8_t>>({{"USAGE", kUsagePrivilege},
-                                                                {"SELECT", kSelectPrivilege},
-                                                                {"INSERT", kInsertPrivilege},
-                                                                {"UPDATE", kUpdatePrivilege},
-                                                                {"DELETE", kDeletePrivilege},
-                                                                {"TRUNCATE", kTruncatePrivilege}});
   const SessionAuthorization role = get_tested_role(call);
   const CatalogRelation* relation = resolve_relation(call, call.arguments.size() - 2);
   if (relation == nullptr) return Null();
@@ -146,9 +142,8 @@ Value test_relation(Call call) {
   std::uint8_t privileges = relation->kind == RelationKind::kView ? kSelectPrivilege : 0;
   if (relation->definition) privileges = get_privileges(role, *relation->definition);
   std::map<std::string_view, bool> held;
-  for (const auto& [name, privilege] : kNames) {
-    if ((privilege & kValidPrivileges) != 0) held[name] = (privilege & privileges) != 0;
-  }
+  for (const PrivilegeName& name : list_privilege_names(kValidPrivileges))
+    held[name.keyword] = (name.flag & privileges) != 0;
   return test_privileges(call, held);
 }
 
@@ -161,7 +156,7 @@ Value test_schema(Call call) {
   if (!call.objects->schemas.contains(name))
     throw_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
   return test_privileges(call,
-                         {{"USAGE", true}, {"CREATE", can_create_in(get_tested_role(call), name)}});
+                         {{"usage", true}, {"create", can_create_in(get_tested_role(call), name)}});
 }
 
 Value test_membership(Call call) {
@@ -171,28 +166,21 @@ Value test_membership(Call call) {
     return member.is_superuser || member.user_id == role ||
            member.system->list_roles(member.user_id, option).contains(role);
   };
-  return test_privileges(call, {{"MEMBER", reaches_role(nullptr)},
-                                {"USAGE", reaches_role(&Membership::inherits)},
-                                {"SET", reaches_role(&Membership::can_set)}});
+  return test_privileges(call, {{"member", reaches_role(nullptr)},
+                                {"usage", reaches_role(&Membership::inherits)},
+                                {"set", reaches_role(&Membership::can_set)}});
 }
 
 }  // namespace
 
-Value format_access_list(const CatalogObjects& objects, Oid owner, std::uint8_t owner_privileges,
-                         std::span<const Grant> grants) {
-  constexpr auto kCodes = std::to_array<std::pair<std::uint8_t, char>>({{kInsertPrivilege, 'a'},
-                                                                        {kSelectPrivilege, 'r'},
-                                                                        {kUpdatePrivilege, 'w'},
-                                                                        {kDeletePrivilege, 'd'},
-                                                                        {kTruncatePrivilege, 'D'},
-                                                                        {kUsagePrivilege, 'U'},
-                                                                        {kCreatePrivilege, 'C'}});
+Value format_access_list(const CatalogObjects& objects, Oid owner, std::uint8_t all_privileges,
+                         std::uint8_t owner_privileges, std::span<const Grant> grants) {
   const std::string grantor = quote_identifier(objects.find_user_name(owner));
   std::vector<ArrayElement> items;
   const auto add_item = [&](std::string_view grantee, std::uint8_t privileges) {
     std::string codes;
-    for (const auto& [privilege, code] : kCodes) {
-      if ((privileges & privilege) != 0) codes += code;
+    for (const PrivilegeName& name : list_privilege_names(all_privileges)) {
+      if ((privileges & name.flag) != 0) codes += name.code;
     }
     if (privileges != 0) items.emplace_back(fmt::format("{}={}/{}", grantee, codes, grantor));
   };
@@ -200,7 +188,7 @@ Value format_access_list(const CatalogObjects& objects, Oid owner, std::uint8_t 
   for (const Grant& grant : grants) {
     const auto user = objects.user_names.find(grant.grantee);
     if (grant.grantee == kPublicUserId) add_item("", grant.privileges);
-    if (user != objects.user_names.end())
+    if (user != objects.user_names.end() && objects.get_user_oid(grant.grantee) != owner)
       add_item(quote_identifier(user->second), grant.privileges);
   }
   return join_array_text(items);

@@ -60,10 +60,11 @@ void add_class_rows(const ExecutionState& state, ViewRows& rows) {
          {"reloptions", table && table->view && table->view->is_security_invoker
                             ? "{security_invoker=true}"
                             : Value()},
-         {"relacl", table && !table->grants.empty()
-                        ? format_access_list(*state.objects, relation.owner,
-                                             get_all_privileges(*table), table->grants)
-                        : Value()}});
+         {"relacl",
+          table && !table->grants.empty()
+              ? format_access_list(*state.objects, relation.owner, get_all_privileges(*table),
+                                   get_owner_privileges(*table), table->grants)
+              : Value()}});
   }
 }
 

@@ -97,7 +97,7 @@ Task<Result<std::unique_ptr<RowStream>>> modify_rows(const QueryPlan& plan,
       CO_RETURN_IF_ERROR(co_await changes.insert_rows(std::move(new_rows)));
   }
   CO_RETURN_IF_ERROR(co_await changes.finish());
-  CO_RETURN_IF_ERROR(references.finish());
+  CO_RETURN_IF_ERROR(co_await references.finish());
   co_return result;
 }
 
