@@ -10,6 +10,20 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentPartitions = 16;
 
+/// Returns those of `rows` that `previous` lacks, or nothing if a key of `previous` is not in
+/// `rows`. Both are sorted.
+std::optional<PendingRowList> find_further_rows(PendingRowSpan previous, PendingRowSpan rows) {
+  PendingRowList further_rows;
+  for (const auto& row : rows) {
+    const bool is_known = !previous.empty() && previous.front() == row;
+    if (!is_known) further_rows.push_back(row);
+    if (is_known || (!previous.empty() && get_row_key(previous.front()) == get_row_key(row)))
+      previous = previous.subspan(1);
+  }
+  if (!previous.empty()) return std::nullopt;
+  return further_rows;
+}
+
 }  // namespace
 
 /// One partition with its pending rows, and the sink that owns its private objects.
@@ -57,17 +71,14 @@ auto TableOverlay::apply_to_partition(WriterServices services,
   const auto partition = std::make_shared<Partition>(services, next_counter);
   partition->stored_record = encode_partition(stored->partitions[index]);
   partition->rows.assign(rows.begin(), rows.end());
-  PendingRowList further_rows;
+  std::optional<PendingRowList> further_rows;
   const auto entry = partitions_.find(index);
-  if (entry != partitions_.end() && entry->second->stored_record == partition->stored_record &&
-      std::ranges::includes(rows, entry->second->rows, {}, get_row_key, get_row_key)) {
+  if (entry != partitions_.end() && entry->second->stored_record == partition->stored_record)
+    further_rows = find_further_rows(entry->second->rows, rows);
+  if (further_rows) {
+    if (further_rows->empty()) co_return entry->second;
     const Partition& previous = *entry->second;
-    std::ranges::copy_if(rows, std::back_inserter(further_rows), [&](const auto& row) {
-      const auto same = std::ranges::equal_range(previous.rows, get_row_key(row), {}, get_row_key);
-      return !std::ranges::contains(same, row);
-    });
-    if (further_rows.empty()) co_return entry->second;
-    rows = further_rows;
+    rows = *further_rows;
     partition->pins = previous.pins;
     partition->size = previous.size;
     const auto base = std::make_shared<TableVersion>(*stored);
