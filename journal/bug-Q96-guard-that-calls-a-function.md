@@ -1,9 +1,8 @@
 # Q96: A guard that calls a function runs after the condition that it guards
 
-- State: partly fixed
+- State: fixed
 - Test: `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query`
 - Change: A guard that calls a function runs before the conditions written after it, as in `trim(paid) <> '' AND paid::date > due`.
-- Known issue: `MATERIALIZED` has no effect, so a condition on a computed column of a `WITH` query can fail, for example with 22P02, for a row that a join in that query rejects. End that query with `OFFSET 0`.
 
 **Found by** a model-run test of queries. Release 1 has it.
 
@@ -21,7 +20,8 @@ queries do, and 30 did before.
 
 A second patch kept conditions on fallible columns out of materialized queries. It had no effect, because DuckDB
 inlines these, and was dropped. Passing the keyword on would make queries that now stream store their rows, and
-was not tried.
+was not tried. Instead, the printer hides each output of such a query that can fail from the pushdown. Conditions on its
+other outputs still reach the scans.
 
 **Cost.** A guard that is written after the condition that it guards, and calls another function, may have run
 first by chance, and no longer does.

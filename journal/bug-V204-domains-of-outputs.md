@@ -4,5 +4,8 @@ The new table accepted values that the domain forbids. The dump of a view that g
 because `pg_dump` first creates it with the catalog's column types.
 
 **Fix.** An output that refers to a column has its domain, also through joins, subqueries and grouping. A view therefore prevents a
-change of that column's domain. Bound expressions have no domain, so other outputs have the base type, as `docs/types.md` says.
+change of that column's domain. A cast to a domain has it too. `CASE`, `coalesce`, `greatest`, `least`, `VALUES` and set operations keep a domain
+that all their inputs have, and so does a scalar subquery.
+
 `CREATE TABLE AS` checks each row, so an outer join's NULL in a `NOT NULL` domain fails with 23502, where PostgreSQL stores it.
+That is deliberate: an exchange takes a column's domain as proof of its values.

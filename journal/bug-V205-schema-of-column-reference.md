@@ -3,9 +3,8 @@
 The parser read `schema.table.column` as `table.column`. In `DELETE FROM live.t WHERE EXISTS (SELECT FROM archive.t WHERE
 archive.t.id = live.t.id)`, both sides were the inner table, so the condition held for each row.
 
-**Fix.** Such a reference skips aliases, WITH queries and the tables of other schemas. The binder knows only the schemas that the
-statement names. That suffices for each valid statement: an item with that schema identifies the table, and otherwise all items
-without one are the same table. `SELECT other.t.id FROM t` is still accepted, where PostgreSQL reports an error.
+**Fix.** Such a reference skips aliases, WITH queries and the tables of other schemas. The first fix knew only the schemas that the
+statement names, and so accepted `DELETE FROM t WHERE other.t.id = 2`. Each resolved relation now has its schema.
 
 A view stores its references without the schema, because a renamed table keeps its name only as an alias. That also makes its dump
 valid after a rename. A view whose meaning depends on the schema is refused.

@@ -123,7 +123,22 @@ def test_own_default_survives_a_domain_with_the_same_default(connection):
     assert connection.execute(insert).fetchall() == [(3, 3, 3, None)]
 
 
-@pytest.mark.xfail(reason="V204: a cast has the base type", raises=AssertionError, strict=True)
 def test_table_from_query_keeps_the_domain_of_a_cast(connection):
     connection.execute("CREATE DOMAIN d AS int DEFAULT 3; CREATE TABLE t AS SELECT 1::d AS n")
     assert connection.execute("INSERT INTO t DEFAULT VALUES RETURNING n").fetchall() == [(3,)]
+
+
+def test_restored_rows_satisfy_the_domain_of_a_newer_column(connection):
+    past = commit_changes(
+        connection,
+        """CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+        CREATE TABLE t (id int) PARTITION BY LIST (id); ALTER TABLE t ADD PARTITION p DEFAULT;
+        INSERT INTO t VALUES (1)""",
+    )
+    restore = f"RESTORE TABLE t PARTITION p {past}"
+    connection.execute(f"ALTER TABLE t ADD valid positive DEFAULT 1; {restore}")
+    connection.execute(
+        "ALTER TABLE t ADD n int DEFAULT 0; UPDATE t SET n = 5; ALTER TABLE t ALTER n TYPE positive"
+    )
+    with expect_error("23514"):
+        connection.execute(restore)

@@ -13,9 +13,6 @@ QUERIES = {
     "Q46: the general engine binds no outer column here": [
         "SELECT (SELECT count(v.n) FROM t v RIGHT JOIN t u ON u.n = v.n + t.n + (SELECT 0)) FROM t",
     ],
-    "Q124: the IN list gives a false error": [
-        "SELECT v IN ('a') FROM (SELECT n::varchar v FROM t) u GROUP BY v = 'a'",
-    ],
 }
 
 
@@ -47,6 +44,7 @@ def test_gives_the_answer_of_postgresql(cluster, postgres, query):
         "SELECT v FROM (SELECT n::numeric(9,2) v FROM t) a "
         "JOIN (SELECT sum(n / 2::numeric(9,4)) v FROM t) b USING (v)",
         "SELECT n, n x FROM t GROUP BY n, x, ROLLUP (n + 1)",
+        "SELECT v IN ('2') FROM (SELECT n::varchar v FROM t) u GROUP BY v = '2'",
     ],
 )
 def test_gives_the_values_of_postgresql(cluster, postgres, query):
@@ -105,18 +103,7 @@ def test_error_names_the_unsupported_join(cluster, join, expected_message):
             )
 
 
-@pytest.mark.parametrize(
-    "suffix",
-    [
-        "OFFSET 0",
-        pytest.param(
-            "",
-            marks=pytest.mark.xfail(
-                reason="Q96: MATERIALIZED has no effect", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("suffix", ["OFFSET 0", "ORDER BY kind", ""])
 def test_outer_condition_stays_outside_materialized_query(cluster, suffix):
     query = f"""WITH w AS MATERIALIZED (
                   SELECT raw::int n FROM (VALUES ('number', '12'), ('note', 'n/a')) t (kind, raw)
@@ -128,11 +115,6 @@ def test_outer_condition_stays_outside_materialized_query(cluster, suffix):
         assert result.ntuples == 1, result.error_message
 
 
-@pytest.mark.xfail(
-    reason="V05: a query with two references is computed whole",
-    raises=psycopg.errors.DivisionByZero,
-    strict=True,
-)
 def test_exists_ends_a_recursion_through_another_named_query(cluster):
     # The division by zero ends a recursion that runs beyond the rows that EXISTS needs.
     query = """

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kMaxExpressionSize = 64 << 10;
 /// PostgreSQL's limit for each value in the detail of an error.
 constexpr std::size_t kMaxShownValueSize = 64;
+/// The lookup path takes no larger parameters.
+constexpr std::size_t kMaxParameterRowSize = 32 << 10;
 
 template <typename T>
 Result<T> remove_position(Result<T> result) {
@@ -163,6 +165,32 @@ Task<Result<std::pair<CheckDefinition, BoundStatementPointer>>> bind_row_express
   co_return std::pair(std::move(stored), statement);
 }
 
+/// Returns a FROM item with the checked columns of the only row of `rows`, and fills `parameters`
+/// with their values. Unlike `kCheckedRowsName`, the lookup path can read it, which spares a DuckDB
+/// plan.
+Result<std::string> format_parameter_row(const TableDefinition& table, const RowBatch& rows,
+                                         std::vector<DataType>& types,
+                                         std::vector<Value>& parameters) {
+  std::set<ColumnId> checked_columns;
+  for (const CheckDefinition& check : table.checks)
+    checked_columns.insert(check.columns.begin(), check.columns.end());
+  std::vector<std::string> outputs;
+  for (const auto& [column, values] : std::views::zip(table.columns, rows.columns)) {
+    if (column.domain == nullptr && !checked_columns.contains(column.id)) continue;
+    const DataType& type = types.emplace_back(dialect::get_base_type(column.type));
+    Value& value = parameters.emplace_back(values->get_value(rows.offset));
+    // A parameter has no length or precision.
+    const bool needs_cast = type != column.type;
+    if (needs_cast && !is_null(value)) {
+      ASSIGN_OR_RETURN(value, parse_text(type, format_text(column.type, value, {}), {}));
+    }
+    outputs.push_back(fmt::format("${}{} AS {}", types.size(),
+                                  needs_cast ? fmt::format("::{}", column.type) : "",
+                                  quote_identifier(column.name)));
+  }
+  return fmt::format("(SELECT {}) AS checked_row", fmt::join(outputs, ", "));
+}
+
 }  // namespace
 
 StatementContext make_check_context(StatementContext context, CheckedRows rows) {
@@ -261,11 +289,18 @@ Task<Status> check_new_rows(const StatementContext& context, std::string_view ta
   std::string sql = "SELECT CASE";
   for (const auto& [index, check] : std::views::enumerate(checks))
     sql += fmt::format(" WHEN NOT ({}) THEN {}", check.condition, index);
-  sql += fmt::format(" ELSE -1 END FROM {}", kCheckedRowsName);
+  std::string source = fmt::to_string(kCheckedRowsName);
+  std::vector<DataType> types;
+  std::vector<Value> parameters;
+  if (rows.row_count == 1 && rows.get_memory_size() <= kMaxParameterRowSize) {
+    CO_ASSIGN_OR_RETURN(source, format_parameter_row(*table, rows, types, parameters));
+  }
+  sql += " ELSE -1 END FROM " + source;
   const StatementContext check_context = make_check_context(context, {table, nullptr, rows});
-  CO_ASSIGN_OR_RETURN(const auto plan,
-                      remove_position(co_await context.planner->prepare(sql, {}, check_context)));
-  CO_ASSIGN_OR_RETURN(const auto stream, co_await plan->start(check_context, {}));
+  CO_ASSIGN_OR_RETURN(const auto plan, remove_position(co_await context.planner->prepare(
+                                           sql, types, check_context)));
+  CO_ASSIGN_OR_RETURN(const auto stream,
+                      remove_position(co_await plan->start(check_context, parameters)));
   for (std::size_t row = rows.offset;;) {
     CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> batch, co_await stream->fetch_batch());
     if (!batch) {

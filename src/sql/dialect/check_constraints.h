@@ -54,6 +54,11 @@ Task<Status> check_new_rows(const StatementContext& context, std::string_view ta
 
 /// A condition that no row may make false.
 struct RowCheck {
+  /// Returns whether a row passes. As the condition of a CASE, each term guards the later ones.
+  std::string format_test() const {
+    return fmt::format("CASE WHEN NOT ({}) THEN false ELSE true END", condition);
+  }
+
   /// With the present names of the columns.
   std::string condition;
   Error error;

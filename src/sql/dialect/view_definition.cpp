@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "sql/dialect/binder/view_binding.h"
+#include "sql/dialect/output_domains.h"
 #include "sql/dialect/stored_expression.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/sequence_access.h"
@@ -174,31 +175,7 @@ bool have_equal_queries(const BoundStatement& left, const BoundStatement& right)
                             {.kind = BoundKind::kExists, .subquery = right.query});
 }
 
-const UserType* find_column_domain(const dialect::BoundFrom& item, dialect::Bound column) {
-  if (item.kind == dialect::BoundFromKind::kJoin) {
-    const UserType* domain = find_column_domain(*item.left, column);
-    return domain != nullptr ? domain : find_column_domain(*item.right, column);
-  }
-  if (item.source != column->source) return nullptr;
-  if (item.relation != nullptr && item.relation->table)
-    return item.relation->table->definition->columns[column->index].domain;
-  const dialect::BoundQuery* query =
-      item.common_table != nullptr ? item.common_table->query : item.subquery;
-  return query != nullptr ? find_output_domain(*query, column->index) : nullptr;
-}
-
 }  // namespace
-
-const UserType* find_output_domain(const dialect::BoundQuery& query, std::size_t index) {
-  dialect::Bound value = query.outputs[index].expression;
-  if (value->cast_context == dialect::CastContext::kExplicit) return nullptr;
-  if (value->kind == dialect::BoundKind::kGroupKey) value = value->arguments[0];
-  if (value->kind != dialect::BoundKind::kColumn) return nullptr;
-  for (const dialect::BoundFrom* item : query.from) {
-    if (const UserType* domain = find_column_domain(*item, value)) return domain;
-  }
-  return nullptr;
-}
 
 Task<Result<TableDefinition>> define_view(StatementContext context, std::string query) {
   CO_ASSIGN_OR_RETURN(query, expand_table_commands(query));

@@ -88,6 +88,7 @@ class RelationResolver {
         return make_error(ErrorCode::kWrongObjectType, "cannot change the view \"{}\"", table_name);
       }
       Relation relation = describe_view(*view);
+      relation.schema = view->name.schema;
       if (view->query.empty()) relation.duckdb_sql = format_scan_call(scan_count_++);
       return relation;
     }
@@ -103,7 +104,7 @@ class RelationResolver {
         is_partition ? search->definition : find_definition(*entry);
     if (!definition) return request_load(*entry);
     if (definition->user_type) return make_undefined_table_error(table_name);
-    Relation relation;
+    Relation relation{.schema = entry->name.schema};
     if (!definition->view) {
       relation.duckdb_sql = format_scan_call(scan_count_++);
     } else if (use == RelationUse::kSelect) {

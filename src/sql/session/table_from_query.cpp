@@ -1,7 +1,7 @@
 #include "sql/session/table_from_query.h"
 
 #include "sql/dialect/binder/type_rules.h"
-#include "sql/dialect/view_definition.h"
+#include "sql/dialect/output_domains.h"
 #include "sql/session/session_state.h"
 #include "sql/session/statement_binding.h"
 
@@ -19,9 +19,10 @@ Task<Result<std::vector<const UserType*>>> list_output_domains(SessionState& ses
                                                                const PreparedStatement& statement) {
   std::vector<const UserType*> domains(statement.result_columns.size());
   const auto has_domain = [](const TableDependency& table) {
-    return std::ranges::any_of(table.definition->columns, [](const ColumnDefinition& column) {
-      return column.domain != nullptr;
-    });
+    return table.definition->user_type != nullptr ||
+           std::ranges::any_of(table.definition->columns, [](const ColumnDefinition& column) {
+             return column.domain != nullptr;
+           });
   };
   const auto& query = std::get<PlannedQuery>(*statement.body);
   if (std::ranges::none_of(query.get_plan()->get_table_dependencies(), has_domain))

@@ -8,6 +8,8 @@ SELECT (SELECT live.t.n FROM archive.t), (SELECT to_json(live.t.*)::text FROM ar
 SELECT (SELECT archive.t.* FROM live.t LIMIT 1), (WITH t AS (SELECT 9 AS id) SELECT archive.t.id FROM t) FROM archive.t
 SELECT pg_catalog.pg_tables.schemaname::text FROM pg_tables WHERE pg_catalog.pg_tables.schemaname = 'archive'
 SELECT live.t.id FROM archive.t
+DELETE FROM t WHERE archive.t.id = 2
+SELECT live.pg_tables.tablename FROM pg_tables
 SELECT live.other.id FROM live.t other
 INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET n = live.t.n + 1 RETURNING live.t.n
 DELETE FROM live.t WHERE EXISTS (SELECT FROM archive.t WHERE archive.t.id = live.t.id) RETURNING live.t.*

@@ -44,6 +44,8 @@ struct Relation {
   std::string view_query;
   /// The value of the column `tableoid`, which only a catalog with a fixed OID has, or 0.
   std::uint32_t catalog_oid = 0;
+  /// The schema that has it. Empty for checked rows.
+  std::string schema;
 };
 
 /// kMerge is only the kind of a statement, whose target is resolved for each of its actions.

@@ -106,6 +106,8 @@ struct BoundExpression {
   BoundKind kind = BoundKind::kConstant;
   CastContext cast_context = CastContext::kImplicit;
   ExpressionFlags flags;
+  /// Whether an explicit cast returns this node. One that converts nothing has no kCast.
+  bool is_cast_result = false;
   /// A numeric has a precision only if it comes from a column or a cast. A literal or the result of
   /// arithmetic is unconstrained; an executor may choose a faster representation for it.
   DataType type;
@@ -123,6 +125,8 @@ struct BoundExpression {
   const FunctionSignature* function = nullptr;
   const BoundQuery* subquery = nullptr;
   const BoundCall* call = nullptr;
+  /// The target of the explicit cast, if `is_cast_result` is set and that is a domain.
+  const UserType* domain = nullptr;
 };
 
 struct BoundSortKey {
@@ -165,6 +169,8 @@ struct BoundCommonTable {
   const BoundQuery* query = nullptr;
   /// Whether `query` is a UNION whose second input refers to this table.
   bool is_recursive = false;
+  /// Whether it has the keyword MATERIALIZED.
+  bool is_materialized = false;
 };
 
 enum class BoundFromKind : std::uint8_t { kTable, kSubquery, kCommonTable, kFunction, kJoin };

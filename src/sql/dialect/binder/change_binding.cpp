@@ -366,7 +366,7 @@ class ChangeBinder {
     Scope scope = outer_.make_child(std::array{make_target_table(change_.excluded_source)},
                                     Clause::kRowChange);
     for (const RowCheck& check : list_row_checks("", get_definition())) {
-      const std::string_view text = binder_.scratch.copy_text(check.condition);
+      const std::string_view text = binder_.scratch.copy_text(check.format_test());
       binder_.add_cost(text.size());
       change_.proposed_row_checks.push_back(bind_condition(
           parse_stored_expression(text, binder_.scratch), scope, Clause::kWhere, "CHECK"));

@@ -126,10 +126,9 @@ Bound bind_cast(const Expression& expression, Scope& scope) {
                     ? bind_array(operand, scope, get_element_type(type))
                     : bind_expression(operand, scope);
   value = coerce(binder, value, type, CastContext::kExplicit);
-  // A cast that converts nothing has no node, but `find_output_domain` must recognize it.
-  if (is_column(value))
-    value = binder.copy_with(value, &BoundExpression::cast_context, CastContext::kExplicit);
   if (target.domain != nullptr) value = check_domain_value(binder, value, *target.domain);
+  value = binder.copy_with(value, &BoundExpression::is_cast_result, true);
+  value = binder.copy_with(value, &BoundExpression::domain, target.domain);
   if (!rounds_fraction) return binder.copy_with_modifier(value, get_type_modifier(type));
   const std::int64_t digit_count = syntax.modifiers[0];
   return binder.create_node(

@@ -36,7 +36,6 @@ void allow_schema_qualifier(ScopeTable& table, const Relation& relation, const F
   // The alias of checked rows is the name of their table.
   const bool has_checked_rows = !relation.table && relation.view_name == nullptr;
   if (item.alias.empty() || has_checked_rows) table.unaliased_relation = &relation;
-  if (!has_checked_rows) table.schema = item.schema;
 }
 
 /// Gives `from`, which yields `columns`, a source and the names of `item`.

@@ -175,6 +175,7 @@ bool reads_local_column(Bound value, const Scope& scope) {
 /// is a constant.
 Bound compare_with_list(const Scope& scope, Row values) {
   Binder& binder = scope.binder;
+  if (values.size() == 2) return make_comparison(binder, "=", values[0], values[1]);
   const auto reads_column = [&](Bound item) { return reads_local_column(item, scope); };
   const auto make_in_list = [&](Row operands) {
     return compare_values(binder, BoundKind::kIn, "=", std::move(operands));

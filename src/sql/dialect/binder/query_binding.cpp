@@ -195,7 +195,8 @@ std::vector<const BoundCommonTable*> bind_with(const WithClause& with, Scope& sc
       throw_error(ErrorCode::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
                   table->name);
     }
-    auto* bound = binder.arena.create_object(BoundCommonTable{binder.create_source()});
+    auto* bound = binder.arena.create_object(
+        BoundCommonTable{.id = binder.create_source(), .is_materialized = table->is_materialized});
     auto* named = binder.scratch.create_object(NamedQuery{table->name, bound});
     if (with.is_recursive) scope.named_queries.push_back(named);
     const auto bind_union = [&](Scope& inner) { bind_recursive_union(*table, *named, inner); };

@@ -56,31 +56,17 @@ const ScopeColumn* find_column(Scope& scope, const Expression& reference) {
                  "missing FROM-clause entry for table \"{}\"", reference.qualifier);
 }
 
-bool is_same_relation(const Relation& left, const Relation& right) {
-  if (left.table && right.table) return left.table->id == right.table->id;
-  return left.view_name == right.view_name;
-}
-
 /// Returns the level at which the search for the table of `reference` starts. For
 /// `schema.table.column`, that skips the levels in which `table` denotes anything else.
 Scope* find_first_scope(Scope* innermost, const Expression& reference) {
   if (reference.arguments.empty()) return innermost;
-  std::vector<std::pair<Scope*, const ScopeTable*>> candidates;
-  const Relation* qualified_relation = nullptr;
+  const auto is_named = [&](const ScopeTable* table) {
+    const Relation* relation = table->unaliased_relation;
+    return relation != nullptr && table->name == reference.qualifier &&
+           (relation->schema.empty() || relation->schema == reference.arguments[0].text);
+  };
   for (Scope* scope = innermost; scope != nullptr; scope = scope->parent) {
-    for (const ScopeTable* table : scope->tables) {
-      if (table->unaliased_relation == nullptr || table->name != reference.qualifier) continue;
-      candidates.emplace_back(scope, table);
-      if (table->schema == reference.arguments[0].text)
-        qualified_relation = table->unaliased_relation;
-    }
-  }
-  // The candidates without a schema are all one relation.
-  for (const auto& [scope, table] : candidates) {
-    if (qualified_relation != nullptr
-            ? is_same_relation(*qualified_relation, *table->unaliased_relation)
-            : table->schema.empty())
-      return scope;
+    if (std::ranges::any_of(scope->tables, is_named)) return scope;
   }
   throw_missing_table(reference);
 }

@@ -36,8 +36,6 @@ struct ScopeTable {
   const Relation* relation = nullptr;
   /// Null unless `schema.name` can refer to this item.
   const Relation* unaliased_relation = nullptr;
-  /// As the FROM item has it, so it may be empty.
-  std::string_view schema;
 };
 using ScopeTables = absl::InlinedVector<ScopeTable*, 4>;
 

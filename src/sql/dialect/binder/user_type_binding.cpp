@@ -33,7 +33,7 @@ Bound check_domain_value(Binder& binder, Bound value, const UserType& domain) {
     for (const RowCheck& check : checks) {
       binder.add_cost(check.condition.size());
       const Expression syntax =
-          parse_stored_expression(binder.scratch.copy_text(check.condition), binder.scratch);
+          parse_stored_expression(binder.scratch.copy_text(check.format_test()), binder.scratch);
       const Bound is_violated = call_function(
           binder, ".check_domain",
           {bind_condition(syntax, scope, Clause::kWhere, "CHECK"),

@@ -195,7 +195,8 @@ CommonTable parse_common_table(QueryCursor& cursor) {
   CommonTable table{cursor.take_identifier()};
   if (cursor.matches("(")) table.column_aliases = parse_name_list(cursor);
   cursor.expect("as");
-  if (!cursor.accept("materialized")) cursor.accept("not", "materialized");
+  table.is_materialized = cursor.accept("materialized");
+  if (!table.is_materialized) cursor.accept("not", "materialized");
   cursor.expect("(");
   cursor.reject_keywords({"insert", "update", "delete", "merge"});
   table.query = cursor.arena.create_object(parse_query(cursor));

@@ -154,6 +154,7 @@ struct CommonTable {
   std::string_view name;
   NameList column_aliases;
   const Query* query = nullptr;
+  bool is_materialized = false;
 };
 
 struct WithClause {

@@ -177,9 +177,8 @@ class ChangePrinter {
     printer_.sources[change_.excluded_source].columns = new_row_;
     for (const auto& [check, condition] : std::views::zip(
              list_row_checks(table->name.name, *table->definition), change_.proposed_row_checks)) {
-      const TypedSql holds = make_duckdb_cast(
-          fmt::format("coalesce({}, true)", print_expression(condition, printer_).sql),
-          kBigintType);
+      const TypedSql holds =
+          make_duckdb_cast(print_expression(condition, printer_).sql, kBigintType);
       branches += fmt::format(" WHEN {} = 0 THEN false", make_minimum_check(holds, 1, check.error));
     }
     return branches.empty() ? "" : fmt::format(" WHERE CASE{} ELSE true END", branches);

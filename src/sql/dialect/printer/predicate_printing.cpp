@@ -141,6 +141,25 @@ TypedSql compare_with_array(const BoundExpression& node, Printer& printer) {
   return make_sql(kBooleanType, "({}pg_any({}, {}))", is_any ? "" : "NOT ", needle, haystack.sql);
 }
 
+TypedSql print_negation(Bound operand, Printer& printer) {
+  // DuckDB skips the remaining terms of AND and OR in a condition, but not below NOT. With grouping
+  // sets, the rewritten text could match a key.
+  if (operand->flags.can_fail &&
+      (printer.level == nullptr || printer.level->query.grouping_sets.empty())) {
+    if (operand->kind == kNot) return print_expression(operand->arguments[0], printer);
+    if (operand->kind == kAnd || operand->kind == kOr) {
+      std::vector<std::string> terms;
+      for (const Bound term : operand->arguments)
+        terms.push_back(print_negation(term, printer).sql);
+      return make_sql(kBooleanType, "({})",
+                      fmt::join(terms, operand->kind == kAnd ? " OR " : " AND "));
+    }
+  }
+  // The cast keeps DuckDB from inverting a comparison, which would no longer match GROUP BY.
+  return make_sql(kBooleanType, "(NOT CAST({} AS BOOLEAN))",
+                  print_expression(operand, printer).sql);
+}
+
 }  // namespace
 
 TypedSql print_predicate(const BoundExpression& node, Printer& printer) {
@@ -163,9 +182,7 @@ TypedSql print_predicate(const BoundExpression& node, Printer& printer) {
                       fmt::join(get_sql_list(print_expressions(node.arguments, printer)),
                                 node.kind == kAnd ? " AND " : " OR "));
     case kNot:
-      // The cast keeps DuckDB from inverting a comparison, which would no longer match GROUP BY.
-      return make_sql(kBooleanType, "(NOT CAST({} AS BOOLEAN))",
-                      print_expression(node.arguments[0], printer).sql);
+      return print_negation(node.arguments[0], printer);
     case kIs:
       return make_sql(kBooleanType, "({} IS {})", print_expression(node.arguments[0], printer).sql,
                       node.name);

@@ -84,7 +84,8 @@ struct Printer {
   std::vector<PrintedSource> sources = std::vector<PrintedSource>(statement.source_count);
   /// By the ID of each WITH query. Its `sql` is a name, or the whole query in parentheses.
   std::map<SourceId, PrintedQuery> common_tables;
-  /// By the ID of each recursive query that is not volatile, the whole query in parentheses.
+  /// By the ID of each recursive query that is not volatile, and of each query that only filters or
+  /// projects one, the whole query in parentheses.
   std::map<SourceId, std::string> recursive_queries;
   /// Null outside of any SELECT.
   QueryLevel* level = nullptr;

@@ -97,6 +97,38 @@ void check_volatile_inputs(const BoundQuery& query) {
     throw_unsupported("a volatile function in a WITH query of a correlated subquery");
 }
 
+/// Keeps the conditions on those outputs of `query` that can fail outside of it, where they see
+/// only its result rows. Conditions on other outputs still reach its scans.
+void block_fallible_pushdown(const BoundQuery& query, PrintedQuery& printed, Printer& printer) {
+  const PrintedSource source = make_source(printed, printer);
+  std::vector<std::string> replacements;
+  for (std::size_t index = 0; index < query.column_count; ++index) {
+    if (query.outputs[index].expression->flags.can_fail)
+      replacements.push_back(fmt::format(
+          "{} AS c{}", make_null_unless({"pg_opaque_true()"}, source.columns[index]).sql, index));
+  }
+  if (!replacements.empty())
+    printed.sql =
+        fmt::format("SELECT * REPLACE ({}) FROM {}", fmt::join(replacements, ", "), source.sql);
+}
+
+/// Adds `table` to `Printer::recursive_queries` if it only filters or projects the rows of one of
+/// them.
+void add_recursion_reader(const BoundCommonTable& table, std::string_view body, Printer& printer) {
+  const BoundQuery& query = *table.query;
+  if (query.from.size() != 1 || query.from[0]->common_table == nullptr || query.is_volatile ||
+      query.is_grouped || query.is_distinct || !query.order_by.empty() || query.limit != nullptr ||
+      query.offset != nullptr || std::ranges::any_of(query.outputs, [](const BoundOutput& output) {
+        return output.expression->flags.has_window_call;
+      }))
+    return;
+  const auto input = printer.recursive_queries.find(query.from[0]->common_table->id);
+  if (input == printer.recursive_queries.end()) return;
+  printer.recursive_queries[table.id] =
+      fmt::format("(WITH {} AS {} SELECT * FROM {})", printer.common_tables.at(input->first).sql,
+                  input->second, body);
+}
+
 }  // namespace
 
 PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use) {
@@ -128,6 +160,8 @@ std::string print_with(std::span<const BoundCommonTable* const> tables, std::siz
                              ? print_recursive_union(*table, name, printer)
                              : print_query(*table->query, printer, QueryUse::kOrderedRows);
     if (!table->is_recursive && has_output_with_effect(*table->query)) keep_all_columns(query);
+    if (table->is_materialized && !table->is_recursive)
+      block_fallible_pushdown(*table->query, query, printer);
     std::string body = fmt::format("({})", query.sql);
     // DuckDB keeps the duplicates of a UNION that could recurse but does not.
     if (is_recursive && !table->is_recursive) body = fmt::format("(SELECT * FROM {})", body);
@@ -136,6 +170,7 @@ std::string print_with(std::span<const BoundCommonTable* const> tables, std::siz
       printer.recursive_queries[table->id] =
           fmt::format("(WITH RECURSIVE {0} AS {1} SELECT * FROM {0})", name, body);
     }
+    if (depth == 0) add_recursion_reader(*table, body, printer);
     // DuckDB misreads a named query of a correlated subquery from a nested subquery, so each
     // reference gets a copy. A volatile query must run only once.
     if (depth == 0 || table->query->is_volatile) {
