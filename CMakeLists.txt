@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.30)
-project(fenceline VERSION 0.3.0 LANGUAGES C CXX)
+project(fenceline VERSION 0.4.0 LANGUAGES C CXX)
 
 set(FENCELINE_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 set(CMAKE_CXX_STANDARD 23)

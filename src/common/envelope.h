@@ -13,7 +13,7 @@ class MessageLite;
 namespace fenceline {
 
 /// The storage format that this release writes.
-inline constexpr std::uint16_t kFormatVersion = 3;
+inline constexpr std::uint16_t kFormatVersion = 4;
 
 /// The identity of one stored format.
 struct StoredFormat {

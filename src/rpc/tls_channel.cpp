@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 
 /// A client's first byte. Raise it in each release that changes a message. Releases 1 and 2 send a
 /// `PeerService` in its place, so it must stay below 'A'.
-constexpr char kProtocolVersion = 3;
+constexpr char kProtocolVersion = 4;
 constexpr Duration kWarningInterval = 10s;
 constexpr std::size_t kMaxQueuedSize = std::size_t{128} << 20;
 constexpr Duration kHandshakeTimeout = 3s;
