@@ -4,10 +4,14 @@
 #include <set>
 
 #include "common/assertion.h"
+#include "common/checksum.h"
 #include "log/history_format.pb.h"
 
 namespace fenceline {
 namespace {
+
+/// About 1.5 MB, in memory and in a checkpoint.
+constexpr std::size_t kMaxLinkCount = 1 << 16;
 
 proto::HistoryRestore make_restore(const proto::HistoryCommit& commit) {
   proto::HistoryRestore restore;
@@ -29,13 +33,44 @@ void append_recent_commit(HistoryState& state, proto::HistoryCommit commit) {
   state.recent_commits.push_back(std::make_shared<proto::HistoryCommit>(std::move(commit)));
 }
 
+void append_links(HistoryState& state,
+                  const google::protobuf::RepeatedPtrField<proto::TableLink>& messages) {
+  if (messages.empty()) return;
+  std::vector<TableLink> links = *state.links;
+  for (const proto::TableLink& message : messages) {
+    links.emplace_back(TableId{message.table_id()}, TableId{message.connected_table_id()},
+                       message.name_hash());
+  }
+  if (links.size() > kMaxLinkCount) links.erase(links.begin(), links.end() - kMaxLinkCount);
+  state.links = std::make_shared<std::vector<TableLink>>(std::move(links));
+}
+
 }  // namespace
+
+std::uint64_t compute_name_hash(std::string_view schema, std::string_view name) {
+  return compute_checksum(std::string(schema).append(1, '\0').append(name)).value | 1;
+}
+
+void add_table_links(const proto::CommitDescription& description, proto::LogRecord& record) {
+  for (const proto::ContentTransfer& transfer : description.transfers()) {
+    proto::TableLink& link = *record.add_links();
+    link.set_table_id(transfer.source_table_id());
+    link.set_connected_table_id(transfer.target_table_id());
+  }
+  for (const proto::DroppedTable& table : description.dropped_tables()) {
+    proto::TableLink& link = *record.add_links();
+    link.set_table_id(table.table_id());
+    link.set_name_hash(compute_name_hash(table.schema(), table.name()));
+  }
+}
 
 bool has_restore(const proto::CommitDescription& description) {
   return std::ranges::any_of(description.transfers(), &proto::ContentTransfer::has_source_lsn);
 }
 
-HistoryState::HistoryState() : index(std::make_shared<proto::HistoryIndex>()) {}
+HistoryState::HistoryState()
+    : index(std::make_shared<proto::HistoryIndex>()),
+      links(std::make_shared<std::vector<TableLink>>()) {}
 
 bool HistoryState::is_active(Lsn lsn) const {
   return released_lsn < lsn || !index->sharing_groups().empty();
@@ -82,16 +117,18 @@ void HistoryState::append_commit(proto::HistoryCommit commit) {
   append_recent_commit(*this, std::move(commit));
 }
 
-void HistoryState::skip_commit(Lsn lsn, absl::Time time) {
+void HistoryState::skip_commit(Lsn lsn, const proto::LogRecord& record) {
   FENCELINE_ASSERT(released_lsn.get_next() == lsn);
   horizon_lsn = released_lsn = lsn;
-  horizon_time = time;
+  horizon_time = absl::FromUnixMicros(record.time());
+  append_links(*this, record.links());
 }
 
 void HistoryState::apply_update(const proto::HistoryUpdate& update) {
   // An earlier record must have ended the restores of these commits' former versions.
   FENCELINE_ASSERT(Lsn{update.released_lsn()} <= horizon_lsn);
   index = std::make_shared<proto::HistoryIndex>(update.index());
+  append_links(*this, update.links());
   // `skip_commit` can have advanced both since the update was derived.
   released_lsn = std::max(released_lsn, Lsn{update.released_lsn()});
   if (Lsn{update.horizon_lsn()} > horizon_lsn) {
@@ -117,6 +154,12 @@ std::string HistoryState::encode_state() const {
   message.set_released_lsn(released_lsn.value);
   for (const auto& commit : recent_commits) *message.add_recent_commits() = *commit;
   for (const auto& restore : restores) *message.add_restores() = *restore;
+  for (const auto& [table, connected_table, name_hash] : *links) {
+    proto::TableLink& link = *message.add_links();
+    link.set_table_id(table.value);
+    link.set_connected_table_id(connected_table.value);
+    link.set_name_hash(name_hash);
+  }
   return message.SerializeAsString();
 }
 
@@ -138,6 +181,7 @@ Result<HistoryState> HistoryState::decode_state(std::string_view bytes, Lsn lsn)
     append_recent_commit(state, std::move(commit));
   for (const proto::HistoryRestore& restore : message.restores())
     state.restores.push_back(std::make_shared<proto::HistoryRestore>(restore));
+  append_links(state, message.links());
   return state;
 }
 

@@ -18,7 +18,20 @@ class HistoryCommit;
 class HistoryIndex;
 class HistoryRestore;
 class HistoryUpdate;
+class LogRecord;
 }  // namespace proto
+
+/// See `proto::TableLink`.
+struct TableLink {
+  TableId table;
+  TableId connected_table;
+  std::uint64_t name_hash = 0;
+
+  friend bool operator==(const TableLink&, const TableLink&) = default;
+};
+
+/// Never 0.
+std::uint64_t compute_name_hash(std::string_view schema, std::string_view name);
 
 /// What the log says about former table versions. Its size does not grow with their number: the
 /// commits move to segments in the bucket. Performs no I/O. Copies share their messages, and may be
@@ -46,7 +59,7 @@ struct HistoryState {
 
   void append_commit(proto::HistoryCommit commit);
   /// For a commit whose unlinked objects are garbage at once.
-  void skip_commit(Lsn lsn, absl::Time time);
+  void skip_commit(Lsn lsn, const proto::LogRecord& record);
   void apply_update(const proto::HistoryUpdate& update);
 
   std::string encode_state() const;
@@ -66,10 +79,15 @@ struct HistoryState {
   std::size_t recent_byte_count = 0;
   /// The unreleased commits with a restore, in log order.
   std::vector<std::shared_ptr<const proto::HistoryRestore>> restores;
+  /// The latest ones of the released commits and of those that have skipped the history, oldest
+  /// first. Never null.
+  std::shared_ptr<const std::vector<TableLink>> links;
   /// The purges whose garbage is not yet deleted. `LogState` derives it from its queue.
   std::size_t uncollected_purge_count = 0;
 };
 
 bool has_restore(const proto::CommitDescription& description);
+/// Gives `record`, a COMMIT that skips the history, the links of `description`.
+void add_table_links(const proto::CommitDescription& description, proto::LogRecord& record);
 
 }  // namespace fenceline

@@ -85,7 +85,7 @@ Result<Commit> apply_commit(LogState& state, const proto::LogRecord& record) {
   if (record.has_description() || state.history.is_active(state.lsn)) {
     RETURN_IF_ERROR(append_history(state, record, garbage));
   } else {
-    state.history.skip_commit(state.lsn.get_next(), absl::FromUnixMicros(record.time()));
+    state.history.skip_commit(state.lsn.get_next(), record);
     *garbage.mutable_objects() = record.garbage();
   }
   state.lsn = state.lsn.get_next();

@@ -64,7 +64,12 @@ void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal, abs
     record.set_history_update(proposal.history_update);
   } else {
     record.set_time(absl::ToUnixMicros(time));
-    if (enters_history) record.set_description(proposal.description);
+    if (enters_history) {
+      record.set_description(proposal.description);
+    } else {
+      add_table_links(parse_proposed_message<proto::CommitDescription>(proposal.description),
+                      record);
+    }
   }
   for (const Garbage& garbage : proposal.garbage) {
     proto::Garbage& message = *record.add_garbage();

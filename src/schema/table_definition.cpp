@@ -54,6 +54,7 @@ void encode_column(const ColumnDefinition& column, proto::ColumnDefinition& mess
   if (column.domain) encode_user_type(*column.domain, *message.mutable_domain());
   message.set_generation_expression(column.generation_expression);
   encode_column_ids(column.generation_columns, *message.mutable_generation_column_ids());
+  message.set_rewrite_id(column.rewrite_id);
   if (!is_null(column.initial_value)) {
     encode_value(column.initial_value, *message.mutable_initial_value());
   }
@@ -93,7 +94,9 @@ Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message,
                           message.not_null_name(),
                           message.comment(),
                           domain,
-                          message.generation_expression()};
+                          message.generation_expression(),
+                          {},
+                          message.rewrite_id()};
 }
 
 void encode_check(const CheckDefinition& check, proto::CheckDefinition& message) {
@@ -183,6 +186,7 @@ void encode_sequence(const SequenceDefinition& sequence, proto::SequenceDefiniti
   message.set_counter_id(sequence.counter_id);
   message.set_first_value(sequence.first_value);
   message.set_is_identity(sequence.is_identity);
+  message.set_original_id(sequence.original_id.value);
   message.set_owning_table_id(sequence.owning_table.value);
   message.set_owning_column_id(sequence.owning_column.value);
 }
@@ -207,7 +211,8 @@ Result<SequenceDefinition> decode_sequence(const proto::SequenceDefinition& mess
                             message.first_value(),
                             TableId{message.owning_table_id()},
                             ColumnId{message.owning_column_id()},
-                            message.is_identity()};
+                            message.is_identity(),
+                            TableId{message.original_id()}};
 }
 
 void encode_view(const ViewDefinition& view, proto::ViewDefinition& message) {

@@ -56,6 +56,9 @@ struct ColumnDefinition {
   /// For a stored generated column, SQL text in which `$n` stands for `generation_columns[n - 1]`.
   std::string generation_expression;
   std::vector<ColumnId> generation_columns;
+  /// Random, and replaced by each statement that recomputes the values, after which those of former
+  /// versions can have another meaning. 0 if none has.
+  std::uint64_t rewrite_id = 0;
 
   bool is_generated() const { return !generation_expression.empty(); }
 
@@ -150,6 +153,8 @@ struct SequenceDefinition {
   TableId owning_table;
   ColumnId owning_column;
   bool is_identity = false;
+  /// The dropped sequence that RESTORE has replaced by this one, or zero.
+  TableId original_id;
 
   friend bool operator==(const SequenceDefinition&, const SequenceDefinition&) = default;
 };

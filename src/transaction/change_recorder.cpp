@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "common/envelope.h"
 #include "log/history_format.pb.h"
 
 namespace fenceline {
@@ -60,7 +61,21 @@ std::vector<PartitionChange> list_partition_changes(const PartitionMap& base,
   return changes;
 }
 
+void encode_location(const ChangeRecorder::Location& location, proto::PartitionLocation& message) {
+  message.set_table_id(location.table.value);
+  message.set_partition_name(location.partition_name);
+}
+
 }  // namespace
+
+void ChangeRecorder::record_transfer(const Source& source, TableId target) {
+  if (source.lsn) {
+    row_transfers_.push_back(
+        {{source.table, source.partition_name}, {target, source.partition_name}, source.lsn});
+  }
+  const std::pair transfer(Source{source.table, source.lsn}, target);
+  if (transfers_.empty() || transfers_.back() != transfer) transfers_.push_back(transfer);
+}
 
 void ChangeRecorder::record_command(TableId table, std::string_view command,
                                     std::optional<std::string> partition_name) {
@@ -70,6 +85,8 @@ void ChangeRecorder::record_command(TableId table, std::string_view command,
 void ChangeRecorder::roll_back(const Mark& mark) {
   std::erase_if(commands_, [&](const auto& entry) { return entry.second >= mark.command_count; });
   transfers_.resize(mark.transfer_count);
+  row_transfers_.resize(mark.row_transfer_count);
+  names_.resize(mark.name_count);
 }
 
 std::string ChangeRecorder::format_commands(
@@ -97,13 +114,65 @@ void ChangeRecorder::record_scope(const WriteSet& write_set) {
   }
 }
 
-std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
-  proto::CommitDescription description;
+void ChangeRecorder::describe_transfers(proto::CommitDescription& description) const {
   for (const auto& [source, target] : transfers_) {
     proto::ContentTransfer& transfer = *description.add_transfers();
     transfer.set_source_table_id(source.table.value);
     transfer.set_target_table_id(target.value);
     if (source.lsn) transfer.set_source_lsn(source.lsn->value);
+  }
+  for (const auto& [source, target, source_lsn, is_exchange] : row_transfers_) {
+    proto::RowTransfer& transfer = *description.add_row_transfers();
+    if (source.table != TableId()) encode_location(source, *transfer.mutable_source());
+    encode_location(target, *transfer.mutable_target());
+    if (source_lsn) transfer.set_source_lsn(source_lsn->value);
+    transfer.set_is_exchange(is_exchange);
+  }
+}
+
+void ChangeRecorder::describe_dropped_tables(const WriteSet& write_set,
+                                             proto::CommitDescription& description) const {
+  std::set names(names_.begin(), names_.end());
+  for (const auto& [id, table] : write_set.get_tables()) {
+    if (table.base && !table.current && scope_.contains(id))
+      names.emplace(id, table.base->entry.name);
+  }
+  for (const auto& [id, name] : names) {
+    if (write_set.find_version(id) != nullptr) continue;
+    proto::DroppedTable& table = *description.add_dropped_tables();
+    table.set_table_id(id.value);
+    table.set_schema(name.schema);
+    table.set_name(name.name);
+  }
+}
+
+std::string ChangeRecorder::describe_command(std::string_view command, const QualifiedName& name,
+                                             const std::optional<TableState>& table) const {
+  proto::CommitDescription description;
+  description.set_format_version(kFormatVersion);
+  proto::TransactionDescription& transaction = *description.add_transactions();
+  transaction.set_user_name(user_name_);
+  transaction.set_application_name(application_name_);
+  proto::HistoryOperation& operation = *transaction.add_operations();
+  if (table) operation.set_table_id(table->entry.id.value);
+  operation.set_schema(name.schema);
+  operation.set_table_name(name.name);
+  operation.set_operation(command);
+  operation.set_rows_before(count_rows(table));
+  operation.set_rows_after(operation.rows_before());
+  return description.SerializeAsString();
+}
+
+std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
+  proto::CommitDescription description;
+  description.set_format_version(kFormatVersion);
+  describe_transfers(description);
+  describe_dropped_tables(write_set, description);
+  for (const auto& [counter_id, value, is_called] : rewinds_) {
+    proto::CounterRewind& rewind = *description.add_rewinds();
+    rewind.set_counter_id(counter_id);
+    rewind.set_value(value);
+    rewind.set_is_called(is_called);
   }
   proto::TransactionDescription& transaction = *description.add_transactions();
   transaction.set_user_name(user_name_);
