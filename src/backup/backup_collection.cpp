@@ -64,14 +64,27 @@ Task<Status> sweep_backup(ObjectReader& source, ObjectStore& target, const LogSt
     for (const ObjectReference& root : roots) objects.push_back({TableId(), root});
     return marks.mark_trees(std::move(objects));
   };
-  CO_RETURN_IF_ERROR(co_await visit_retained_roots(target, state, nullptr, mark_roots));
+  CO_ASSIGN_OR_RETURN(const auto unreferenced_trees,
+                      co_await visit_retained_roots(target, state, nullptr, mark_roots));
+  // `select_garbage` marks what `delete_garbage` will reach once these batches leave the queue.
+  CO_RETURN_IF_ERROR(
+      co_await marks.select_garbage(list_queued_garbage(state.garbage, 0, UINT64_MAX)));
+  // A release makes garbage of the unused trees. The table versions among these are purged ones.
+  std::vector<Garbage> unused_trees;
+  for (const ObjectReference& root : unreferenced_trees) {
+    if (root.id.kind != ObjectKind::kTableVersion) unused_trees.push_back({root, true});
+  }
+  ObjectMarks unused_objects(make_store_loader(target));
+  CO_RETURN_IF_ERROR(co_await unused_objects.select_garbage(std::move(unused_trees)));
   BulkReader bulk_reader(target, target, {});
   CO_ASSIGN_OR_RETURN(ObjectTable listing, co_await bulk_reader.list_objects());
   std::vector<ObjectId> candidates;
-  listing.visit_entries([&](const ObjectId& id, const ObjectTable::Entry&) {
-    if (is_decided(state, id) && !marks.is_marked(id)) candidates.push_back(id);
-  });
   DeleteEffect deletion;
+  listing.visit_entries([&](const ObjectId& id, const ObjectTable::Entry&) {
+    if (!is_decided(state, id) || marks.is_marked(id)) return;
+    if (unused_objects.is_marked(id)) return candidates.push_back(id);
+    deletion.keys.push_back(format_object_key(id));
+  });
   const auto start_probe = [&](std::size_t index) {
     return append_if_absent(source, format_object_key(candidates[index]), deletion.keys);
   };

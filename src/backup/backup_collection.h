@@ -17,7 +17,8 @@ std::vector<Garbage> list_queued_garbage(const GarbageQueue& queue, std::uint64_
 Task<Status> delete_garbage(ObjectStore& target, std::vector<Garbage> garbage);
 
 /// For a backup that has missed a part of the garbage queue. Lists `target`, whose position is
-/// `state`, and deletes each object that `state` does not keep and `source` no longer has.
+/// `state`, and deletes each object that `state` does not keep and no later batch will delete, even
+/// if `source` has not yet succeeded in deleting it.
 Task<Status> sweep_backup(ObjectReader& source, ObjectStore& target, const LogState& state);
 
 }  // namespace fenceline
