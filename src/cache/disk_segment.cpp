@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cache/disk_index.h"
+#include "cache/file_removal.h"
 #include "common/byte_order.h"
 
 namespace fenceline {
@@ -98,10 +99,9 @@ std::optional<std::uint32_t> DiskSegment::append_entry(std::uint64_t key, std::s
 }
 
 void DiskSegment::remove_files() const {
-  std::error_code ignored;
   // In this order, because start-up finds only segments that have a data file.
-  std::filesystem::remove(key_path_, ignored);
-  std::filesystem::remove(data_path_, ignored);
+  remove_cache_file(key_path_);
+  remove_cache_file(data_path_);
 }
 
 std::uint64_t DiskSegment::get_size() const { return data_size_ + entry_count_ * kRecordSize; }

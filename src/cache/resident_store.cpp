@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cache/file_removal.h"
 #include "common/assertion.h"
 #include "common/byte_order.h"
 #include "common/checksum.h"
@@ -73,7 +74,7 @@ ResidentStore::ResidentStore(std::filesystem::path directory, std::uint64_t capa
         reserve_space(compute_allocated_size(file_size))) {
       index_piece(*id, file_size);
     } else {
-      std::filesystem::remove(entry.path(), ignored);
+      remove_cache_file(entry.path());
     }
   }
 }
@@ -95,7 +96,7 @@ bool ResidentStore::write_piece(const PieceId& id, std::string_view bytes) {
     index_piece(id, file_size);
     return true;
   }
-  std::filesystem::remove(get_path(id), ignored);
+  remove_cache_file(get_path(id));
   size_ -= compute_allocated_size(file_size);
   return false;
 }
@@ -269,8 +270,7 @@ bool ResidentStore::remove_piece(const PieceId& id) {
   const auto entry = pieces_.extract(id);
   lock.unlock();
   if (entry.empty()) return false;
-  std::error_code ignored;
-  std::filesystem::remove(get_path(id), ignored);
+  remove_cache_file(get_path(id));
   files_.close_file(entry.mapped());
   const std::uint64_t allocated_size = compute_allocated_size(entry.mapped().size);
   FENCELINE_ASSERT(allocated_size <= size_);

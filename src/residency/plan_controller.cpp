@@ -218,6 +218,12 @@ Task<> PlanController::run_table_reads() {
   for (;; co_await sleep_for(kTickInterval)) {
     if (term_) co_await layout_tracker_.update_layouts();
     if (term_ && term_->target_plan) co_await remove_erased_split_keys();
+    if (!term_ && services_.is_primary()) {
+      const std::uint64_t purge_count = services_.catalog.get_history()->index->purge_count();
+      if (purge_count == saved_purge_count_) continue;
+      const bool is_erased = co_await erase_saved_split_keys();
+      if (is_erased) saved_purge_count_ = purge_count;
+    }
     if (!term_) continue;
     std::vector<KeySampleRequest> requests = std::exchange(term_->key_sample_requests, {});
     std::ignore = co_await run_concurrently(
@@ -256,11 +262,33 @@ Task<> PlanController::remove_erased_split_keys() {
                                 [&](std::size_t index) { return check_split_keys(tables[index]); });
 }
 
+Task<bool> PlanController::erase_saved_split_keys() {
+  const std::shared_ptr<const ResidencyPlan> saved_plan = co_await store_.load_plan();
+  if (!store_.is_object_known()) co_return false;
+  const auto plan = std::make_shared<ResidencyPlan>(*saved_plan);
+  for (const auto& [id, saved_table] : saved_plan->tables) {
+    if (term_) co_return false;
+    const std::optional<ObjectReference> version = find_table_version(id);
+    if (!version) plan->tables.erase(id);
+    if (!version || saved_table->ranges.size() == 1) continue;
+    auto keys = saved_table->ranges | std::views::drop(1) |
+                std::views::transform(&OwnedRange::lower_key) | std::ranges::to<std::vector>();
+    const auto unused_keys =
+        co_await find_unused_prefixes(services_.cache, *version, std::move(keys));
+    if (!unused_keys) co_return false;
+    if (!unused_keys->empty()) plan->tables[id] = remove_ranges(*saved_table, *unused_keys);
+  }
+  if (term_) co_return false;
+  if (plan->tables == saved_plan->tables && store_.is_saved(saved_plan)) co_return true;
+  co_await store_.save_plan(plan, services_.is_primary, make_deadline(kSaveTimeout));
+  co_return store_.is_saved(plan);
+}
+
 Task<Status> PlanController::check_split_keys(TableId id) {
   const std::optional<ObjectReference> version = find_table_version(id);
-  if (!version || !term_) co_return Status();
-  auto keys =
-      co_await find_unused_prefixes(services_.cache, *version, term_->planner.list_split_keys(id));
+  if (!term_) co_return Status();
+  Result<std::vector<EncodedKey>> keys = term_->planner.list_split_keys(id);
+  if (version) keys = co_await find_unused_prefixes(services_.cache, *version, *keys);
   if (!term_) co_return Status();
   if (!keys) {
     term_->unchecked_tables.push_back(id);

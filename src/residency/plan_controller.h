@@ -24,8 +24,8 @@ struct PlanControllerServices {
 };
 
 /// While this candidate is the primary, runs the residency planner on the followers' reports and
-/// the catalog, publishes its plans, and saves them. Without a replica it makes no store request.
-/// See journal/plan-control.md. Thread-safe.
+/// the catalog, publishes its plans, and saves them. Without a replica it makes store requests only
+/// after a purge. See journal/plan-control.md. Thread-safe.
 class PlanController {
  public:
   /// Runs on `executor`, which has one thread of low priority and also runs the channels of
@@ -88,6 +88,9 @@ class PlanController {
   /// A split key is the prefix of a row's key, so the saved plan would keep an erased value. After
   /// each purge, this removes those that no row has. A new primary repeats that.
   Task<> remove_erased_split_keys();
+  /// The same for the saved plan, while no replica has started a term. Returns false if it must be
+  /// repeated.
+  Task<bool> erase_saved_split_keys();
   Task<Status> check_split_keys(TableId id);
   Task<Status> answer_sample_request(KeySampleRequest request);
   Task<Status> answer_column_size_request(TableId id);
@@ -102,6 +105,8 @@ class PlanController {
   PlanStore store_;
   LayoutTracker layout_tracker_;
   std::optional<Term> term_;
+  /// The purges that `erase_saved_split_keys` has applied.
+  std::uint64_t saved_purge_count_ = 0;
   /// The plans and the layouts of the last few seconds, oldest first.
   std::deque<std::pair<std::shared_ptr<const ResidencyPlan>, std::shared_ptr<const TableLayouts>>>
       recent_inputs_;

@@ -43,6 +43,8 @@ Task<std::shared_ptr<const ResidencyPlan>> PlanStore::load_plan() {
   const auto plan = content.and_then([&](const ObjectContent& saved) {
     return decode_saved_plan(saved.bytes.get_view(), incarnation_);
   });
+  has_unusable_object_ = !plan && plan.error().code != ErrorCode::kNotFound;
+  if (!content && has_unusable_object_) condition_.reset();
   if (plan) {
     spdlog::info("loaded the saved residency plan: table_count={}", (*plan)->tables.size());
   } else if (plan.error().code != ErrorCode::kNotFound) {
@@ -75,6 +77,7 @@ Task<> PlanStore::save_plan(std::shared_ptr<const ResidencyPlan> plan,
     if (result) {
       condition_ = WriteCondition{.expected_entity_tag = *result};
       saved_plan_ = plan;
+      has_unusable_object_ = false;
       save_count.Increment();
     } else if (result.error().code != ErrorCode::kPreconditionFailed) {
       spdlog::warn("cannot save the residency plan, will retry: {}", result.error().message);

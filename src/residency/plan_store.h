@@ -22,6 +22,12 @@ class PlanStore {
   /// Returns an empty plan if none is saved, or if the saved one is unusable or unreadable.
   Task<std::shared_ptr<const ResidencyPlan>> load_plan();
 
+  /// Whether the last read or write has shown if the bucket has a plan.
+  bool is_object_known() const { return condition_.has_value(); }
+  /// Whether the bucket is known to have `plan`, and nothing else under its key.
+  bool is_saved(const std::shared_ptr<const ResidencyPlan>& plan) const {
+    return plan == saved_plan_ && condition_ && !has_unusable_object_;
+  }
   /// Whether `plan` differs from the saved one, and the last write is old enough. That interval is
   /// shorter after a change of owners, whose loss would move data.
   bool is_save_due(const std::shared_ptr<const ResidencyPlan>& plan, TimePoint now) const;
@@ -39,6 +45,7 @@ class PlanStore {
   std::shared_ptr<const ResidencyPlan> saved_plan_ = std::make_shared<ResidencyPlan>();
   /// Matches the saved object. Nothing if that is unknown.
   std::optional<WriteCondition> condition_;
+  bool has_unusable_object_ = false;
   TimePoint write_time_ = Clock::now();
 };
 

@@ -128,6 +128,14 @@ void ResidencyPlanner::remove_split_keys(TableId table, std::vector<EncodedKey> 
   removed_split_keys_[table] = std::move(keys);
 }
 
+std::shared_ptr<const TablePlan> remove_ranges(TablePlan table,
+                                               const std::vector<EncodedKey>& split_keys) {
+  std::erase_if(table.ranges, [&](const OwnedRange& range) {
+    return std::ranges::contains(split_keys, range.lower_key);
+  });
+  return std::make_shared<const TablePlan>(std::move(table));
+}
+
 PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
                                        const PopularityModel& popularity) const {
   const std::vector<float> read_shares = popularity.estimate_read_shares(tables);
@@ -219,10 +227,20 @@ std::vector<TableId> ResidencyPlanner::list_unmeasured_tables(const TableLayouts
 PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
                                            const PopularityModel& popularity,
                                            std::span<const PlannerMember> members, TimePoint now) {
-  if (members.empty()) return {plan_};
+  // An erased key must leave the plan also while no replica can take part in a new one.
+  const auto keep_owners = [this] {
+    for (const auto& [id, keys] : std::exchange(removed_split_keys_, {})) {
+      if (!plan_->tables.contains(id)) continue;
+      const auto plan = std::make_shared<ResidencyPlan>(*plan_);
+      plan->tables[id] = remove_ranges(*plan->tables[id], keys);
+      plan_ = plan;
+    }
+    return PlanningResult{plan_};
+  };
+  if (members.empty()) return keep_owners();
   std::vector<PlannerMember> owners = update_members(members, now);
   if (std::ranges::all_of(members, &PlannerMember::is_draining)) {
-    if (!owners.empty()) return {plan_};
+    if (!owners.empty()) return keep_owners();
     // The grace period of the last other replica has ended, so the drains are suspended.
     owners.assign(members.begin(), members.end());
     std::ranges::sort(owners, {}, &PlannerMember::id);

@@ -110,4 +110,8 @@ class ResidencyPlanner {
   std::map<TableId, std::vector<EncodedKey>> removed_split_keys_;
 };
 
+/// Merges each range that starts at one of `split_keys` into the one before it.
+std::shared_ptr<const TablePlan> remove_ranges(TablePlan table,
+                                               const std::vector<EncodedKey>& split_keys);
+
 }  // namespace fenceline

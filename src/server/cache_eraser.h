@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "common/identifiers.h"
 #include "common/task.h"
 
 namespace fenceline {
@@ -20,9 +21,9 @@ class Filler;
 /// therefore follows the log's record that those objects have left the bucket.
 class CacheEraser {
  public:
-  /// `filler` may be null.
-  CacheEraser(const Catalog& catalog, DiskTier& disk, Filler* filler,
-              const std::filesystem::path& directory);
+  /// `disk` and `filler` may be null. Without a disk, it only counts the purges.
+  CacheEraser(const Catalog& catalog, DiskTier* disk, Filler* filler,
+              const std::filesystem::path& directory, IncarnationId incarnation);
 
   /// Call it once the catalog has caught up, and before the server answers.
   Task<> erase_after_missed_purge();
@@ -30,10 +31,14 @@ class CacheEraser {
   Task<> follow_purges();
 
  private:
+  /// Returns once no file that the cache has ever dropped remains.
+  Task<> erase_files();
+
   const Catalog& catalog_;
-  DiskTier& disk_;
+  DiskTier* const disk_;
   Filler* const filler_;
   const std::filesystem::path count_path_;
+  const IncarnationId incarnation_;
   std::uint64_t recorded_purge_count_ = 0;
 };
 

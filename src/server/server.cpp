@@ -128,12 +128,11 @@ class Server {
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
     if (identity.has_earlier_format) RETURN_IF_ERROR(exclude_earlier_release());
     if (filler_) filler_->start_filling();
-    if (DiskTier* disk = cache_->get_local_reader().get_disk()) {
-      cache_eraser_.emplace(*catalog_, *disk, filler_ ? &*filler_ : nullptr,
-                            options_.cache.directory);
-      run_task(cache_eraser_->erase_after_missed_purge());
-      spawn_task(control_loop_.get_executor(), cache_eraser_->follow_purges());
-    }
+    cache_eraser_.emplace(*catalog_, cache_->get_local_reader().get_disk(),
+                          filler_ ? &*filler_ : nullptr, options_.cache.directory,
+                          identity.incarnation);
+    run_task(cache_eraser_->erase_after_missed_purge());
+    spawn_task(control_loop_.get_executor(), cache_eraser_->follow_purges());
     // The members can arrive before the tables.
     if (table_loader_ && has_members_) table_loader_->start_loading_tables();
     RETURN_IF_ERROR(retry_step("find a user", [&] { return wait_for_first_user(); }));

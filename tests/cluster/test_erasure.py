@@ -1,25 +1,26 @@
 """The runbooks of docs/history.md. An erased value must leave the bucket, backup and caches."""
 
 import contextlib
-import ctypes
 import re
-from pathlib import Path
 
 import pytest
 from psycopg import errors
 from support.backup import Backup, parse_report
-from support.programs import REFERENCE_BIN_DIRECTORY
+from support.erasure import (
+    DROPPED_SECRET,
+    INDEXED_SECRET,
+    KEY_SECRET,
+    SECRETS,
+    count_erased_purges,
+    find_cached_secrets,
+    find_secrets,
+    find_stored_secrets,
+)
 from support.runbooks import read_blocks, run_shell_block
-from support.server import fetch_metrics
 from support.store_emulator import BUCKET
 from support.waiting import wait_until
 
-KEY_SECRET = "erased-login"
-INDEXED_SECRET = "erased@example.com"
-DROPPED_SECRET = "erased-former-address"
-SECRETS = {KEY_SECRET, INDEXED_SECRET, DROPPED_SECRET}
 KEPT_LOGIN = "kept-login"
-MAX_FRAME_SIZE = 8 << 20
 
 
 def run_runbook(cluster, heading, *options):
@@ -30,49 +31,11 @@ def run_runbook(cluster, heading, *options):
     return result.stdout
 
 
-def find_secrets(content, secrets=SECRETS):
-    """Also searches each Zstandard frame, in which blocks, manifests and indexes hold text."""
-    zstd = ctypes.CDLL(REFERENCE_BIN_DIRECTORY.parent / "lib/libzstd.so.1")
-    zstd.ZSTD_findFrameCompressedSize.restype = zstd.ZSTD_decompress.restype = ctypes.c_ssize_t
-    buffer = ctypes.create_string_buffer(MAX_FRAME_SIZE)
-    parts = [content]
-    for magic in re.finditer(re.escape(b"\x28\xb5\x2f\xfd"), content):
-        frame = content[magic.start() :]
-        frame_size = max(zstd.ZSTD_findFrameCompressedSize(frame, ctypes.c_size_t(len(frame))), 0)
-        size = zstd.ZSTD_decompress(
-            buffer, ctypes.c_size_t(MAX_FRAME_SIZE), frame, ctypes.c_size_t(frame_size)
-        )
-        parts.append(buffer[: max(size, 0)])
-    return {secret for secret in secrets for part in parts if secret.encode() in part}
-
-
-def find_stored_secrets(store):
-    """Returns pairs of a secret and the suffix of a key."""
-    found = set()
-    for key in store.list_keys():
-        with contextlib.suppress(store.s3.exceptions.NoSuchKey):
-            body = store.s3.get_object(Bucket=BUCKET, Key=f"{store.prefix}/{key}")["Body"]
-            found |= {(secret, Path(key).suffix) for secret in find_secrets(body.read())}
-    return found
-
-
 def find_split_logins(store):
     with contextlib.suppress(store.s3.exceptions.NoSuchKey):
         body = store.s3.get_object(Bucket=BUCKET, Key=f"{store.prefix}/residency-plan")["Body"]
         return find_secrets(body.read(), {KEY_SECRET, KEPT_LOGIN})
     return None
-
-
-def find_cached_secrets(cluster, name):
-    found = set()
-    for path in (cluster.directory / name).rglob("*"):
-        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-            found |= find_secrets(path.read_bytes())
-    return found
-
-
-def count_erased_purges(cluster, name):
-    return fetch_metrics(cluster.http_urls[name]).get("fenceline_erased_purges")
 
 
 def test_the_runbook_undoes_a_wrong_job(start_cluster):
@@ -203,3 +166,26 @@ def test_the_purge_of_a_partition_names_its_table(cluster):
         for name in ("lines_1", "IF EXISTS february"):
             with pytest.raises(errors.WrongObjectType, match='that of table "lines"'):
                 writer.execute(f"ALTER TABLE {name} PURGE HISTORY")
+
+
+@pytest.mark.parametrize("restarts_primary", [False, True])
+def test_an_erased_key_leaves_the_residency_plan_without_a_replica(start_cluster, restarts_primary):
+    cluster = start_cluster("--retention=0s", "--history-retention=168h", replicas=2)
+    source = Backup(cluster, "database")
+    with cluster.connect() as writer:
+        writer.execute(
+            f"""CREATE TABLE customers (login text, id int, email text, note text,
+                PRIMARY KEY (login, id));
+            INSERT INTO customers SELECT login, n, email, md5(login || n) || md5(n || login)
+            FROM (VALUES ('{KEY_SECRET}', '{INDEXED_SECRET}'), ('{KEPT_LOGIN}', ''))
+                c (login, email), generate_series(1, 50000) n"""
+        )
+    wait_until(lambda: find_split_logins(source) == {KEY_SECRET, KEPT_LOGIN})
+    for name in ("replica-1", "replica-2"):
+        cluster.send_signal(name)
+    if restarts_primary:
+        cluster.send_signal("candidate-1")
+        cluster.start_node("candidate-1")
+        cluster.wait_for_primary()
+    run_runbook(cluster, "Erase a value")
+    wait_until(lambda: find_split_logins(source) == {KEPT_LOGIN})
