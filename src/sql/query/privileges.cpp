@@ -145,7 +145,9 @@ Status check_privileges(const SessionAuthorization& user, const TableDependency&
   const auto check = [&](const SessionAuthorization& role) {
     return check_privileges(role, *table.definition, table.name.name, table.privileges);
   };
-  if (!table.view_owner || is_replaced_view(*table.definition)) return check(user);
+  // A past version of a dropped view has no owner.
+  if (table.view_owner.value_or(UserId()) == UserId() || is_replaced_view(*table.definition))
+    return check(user);
   return check(assume_role(user, *table.view_owner));
 }
 

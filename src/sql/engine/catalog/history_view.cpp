@@ -46,12 +46,33 @@ Task<Status> add_table_if_readable(const StatementContext& context, const TableE
   co_return Status();
 }
 
+/// The filter applies to the names of each commit's time.
+Task<Result<std::set<TableId>>> find_named_tables(const StatementContext& context, CommitScan scan,
+                                                  std::string_view name) {
+  std::set<TableId> tables;
+  scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+    for (const auto& transaction : commit.description().transactions()) {
+      for (const proto::HistoryOperation& operation : transaction.operations()) {
+        if (operation.table_name() == name) tables.insert(TableId{operation.table_id()});
+      }
+    }
+    return context.check_interrupts().has_value();
+  };
+  CO_RETURN_IF_ERROR(co_await context.history->scan_commits(scan, *context.interruption));
+  CO_RETURN_IF_ERROR(context.check_interrupts());
+  co_return tables;
+}
+
 Task<Result<std::set<TableId>>> list_readable_tables(const StatementContext& context,
-                                                     const HistoryFilter& filter) {
+                                                     const HistoryFilter& filter,
+                                                     const CommitScan& scan) {
   std::vector<const TableEntry*> entries = context.get_newest_snapshot().list_tables();
-  std::erase_if(entries, [&](const TableEntry* entry) {
-    return filter.table_name && entry->name.name != *filter.table_name;
-  });
+  if (filter.table_name) {
+    CO_ASSIGN_OR_RETURN(const auto named_tables,
+                        co_await find_named_tables(context, scan, *filter.table_name));
+    std::erase_if(entries,
+                  [&](const TableEntry* entry) { return !named_tables.contains(entry->id); });
+  }
   std::set<TableId> tables;
   const auto add_if_readable = [&](std::size_t index) {
     return add_table_if_readable(context, *entries[index], tables);
@@ -79,9 +100,6 @@ Task<Result<RowBatch>> load_history_rows(const SystemView& view, const Statement
   ViewRows rows(view);
   if (context.history == nullptr) co_return std::move(rows).take_rows();
   std::set<TableId> readable_tables;
-  if (!context.authorization->is_superuser) {
-    CO_ASSIGN_OR_RETURN(readable_tables, co_await list_readable_tables(context, filter));
-  }
   const auto is_selected = [&](const proto::HistoryOperation& operation) {
     return (!filter.table_name || operation.table_name() == *filter.table_name) &&
            !is_system_schema(operation.schema()) &&
@@ -99,6 +117,9 @@ Task<Result<RowBatch>> load_history_rows(const SystemView& view, const Statement
   scan.should_read_segment = [&](const proto::HistorySegmentReference& segment) {
     return times.overlaps(segment.min_time(), segment.max_time());
   };
+  if (!context.authorization->is_superuser) {
+    CO_ASSIGN_OR_RETURN(readable_tables, co_await list_readable_tables(context, filter, scan));
+  }
   MemoryReservation memory("fenceline.history, which a condition on lsn or committed_at reduces");
   memory.set_account(context.memory);
   std::size_t byte_count = 0;
