@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kUploadTimeout = std::chrono::seconds(20);
 constexpr Duration kWarningInterval = std::chrono::minutes(1);
 
+std::unexpected<Error> make_cancellation_error() {
+  return make_error(ErrorCode::kQueryCanceled, "the purge was canceled");
+}
+
 }  // namespace
 
 Task<> HistoryKeeper::run_round() {
@@ -20,11 +24,11 @@ Task<> HistoryKeeper::run_round() {
   const bool was_primary = replication_.get_role() == ServerRole::kPrimary;
   const bool has_request = co_await purge_requested_->wait(make_deadline(poll_interval));
   if (has_request) {
-    const PurgeRequest request = std::move(purge_requests_.front());
+    const QueuedPurge purge = std::move(purge_requests_.front());
     purge_requests_.pop_front();
     if (purge_requests_.empty()) purge_requested_ = std::make_shared<Event>();
-    auto result = co_await run_purge(request.names);
-    request.result.set(std::move(result));
+    auto result = co_await run_purge(purge.request);
+    purge.result.set(std::move(result));
   } else if (was_primary) {
     waited_time_ += poll_interval;
     if (damage_duration_) *damage_duration_ += poll_interval;
@@ -77,49 +81,63 @@ Task<Status> HistoryKeeper::run_due_steps() {
   co_return co_await commit_step(*std::move(step), nullptr);
 }
 
-Task<Result<std::vector<QualifiedName>>> HistoryKeeper::purge_history(
-    std::vector<QualifiedName> names) {
-  const auto result = purge_requests_.emplace_back(std::move(names)).result;
+Task<Result<PurgeReport>> HistoryKeeper::purge_history(PurgeRequest request) {
+  const auto result = purge_requests_.emplace_back(std::move(request)).result;
   purge_requested_->set();
   co_return co_await result.wait();
 }
 
-Task<Result<std::vector<QualifiedName>>> HistoryKeeper::run_purge(
-    std::vector<QualifiedName> names) {
+Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request) {
+  if (request.cancellation->is_canceled()) co_return make_cancellation_error();
   const HistoryReader reader(make_store_loader(reader_), catalog_);
   const bool has_transfers = options_.retention != Duration();
-  CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await plan_purge(reader, names, has_transfers));
-  if (!plan.merged_tables.empty()) {
-    std::set<TableId> cleared_tables;
-    for (const TableEntry& entry : plan.merged_tables) {
-      CO_RETURN_IF_ERROR(co_await options_.drop_merged_segments(entry));
-      cleared_tables.insert(entry.id);
-    }
-    const HistoryReader later_reader(make_store_loader(reader_), catalog_);
-    CO_ASSIGN_OR_RETURN(plan,
-                        co_await plan_purge(later_reader, names, has_transfers, cleared_tables));
+  CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await plan_purge(reader, request.names, has_transfers));
+  if (plan.merged_tables.empty()) co_return plan;
+  std::set<TableId> cleared_tables;
+  for (const TableEntry& entry : plan.merged_tables) {
+    if (request.cancellation->is_canceled()) co_return make_cancellation_error();
+    CO_RETURN_IF_ERROR(co_await options_.drop_merged_segments(entry));
+    cleared_tables.insert(entry.id);
   }
+  const HistoryReader later_reader(make_store_loader(reader_), catalog_);
+  co_return co_await plan_purge(later_reader, request.names, has_transfers, cleared_tables);
+}
+
+Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) {
+  CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await prepare_purge(request));
   // The first record ends the versions. Children precede their parents, so that a repetition of an
   // interrupted purge finds the objects that remain.
   std::vector<Garbage> garbage = std::exchange(plan.step.garbage, {});
   // A purge is complete once its batch has left the queue, whose earlier batches can have the
   // erased values. So it needs a batch. No object has epoch 0.
   if (garbage.empty()) garbage.push_back({{ObjectId{.kind = ObjectKind::kBlock}}});
-  for (std::span remaining(garbage);; plan.step = HistoryStep(*catalog_.get_history())) {
-    const std::span part = remaining.first(std::min(remaining.size(), kMaxStepGarbageCount));
-    plan.step.update.set_has_purged_garbage(true);
-    plan.step.garbage.assign(part.begin(), part.end());
-    CO_RETURN_IF_ERROR(co_await commit_step(plan.step, nullptr));
-    remaining = remaining.subspan(part.size());
-    if (remaining.empty()) co_return plan.other_tables;
+  std::span<const Garbage> remaining(garbage);
+  if (!request.cancellation->try_begin_commit()) co_return make_cancellation_error();
+  CO_RETURN_IF_ERROR(co_await commit_purge_step(std::move(plan.step), remaining));
+  Status status;
+  if (request.describe_purge) {
+    // A commit without changes needs no lock, so no writer can keep the purge out of the history.
+    CommitProposal proposal{.description = request.describe_purge(plan.report.name)};
+    status = co_await commit_proposal(std::move(proposal), nullptr);
   }
+  while (status && !remaining.empty())
+    status = co_await commit_purge_step(HistoryStep(*catalog_.get_history()), remaining);
+  if (status) co_return std::move(plan.report);
+  co_return make_error(ErrorCode::kCommitOutcomeUnknown,
+                       "the purge has ended the former versions, but is incomplete: {}; repeat it",
+                       status.error().message);
+}
+
+Task<Status> HistoryKeeper::commit_purge_step(HistoryStep step, std::span<const Garbage>& garbage) {
+  const std::span part = garbage.first(std::min(garbage.size(), kMaxStepGarbageCount));
+  garbage = garbage.subspan(part.size());
+  step.update.set_has_purged_garbage(true);
+  step.garbage.assign(part.begin(), part.end());
+  return commit_step(std::move(step), nullptr);
 }
 
 Task<Status> HistoryKeeper::commit_step(HistoryStep step,
                                         std::shared_ptr<TransactionTicket> ticket) {
-  if (!ticket) {
-    CO_ASSIGN_OR_RETURN(ticket, log_.begin_transaction());
-  }
   for (const StoredObject& object : step.objects) {
     ticket->has_objects = true;
     const RequestOptions options{RequestClass::kUpload, make_deadline(kUploadTimeout)};
@@ -127,10 +145,18 @@ Task<Status> HistoryKeeper::commit_step(HistoryStep step,
     CO_RETURN_IF_ERROR(co_await writer_.write_object(format_object_key(object.reference.id),
                                                      object.bytes, unconditional, options));
   }
+  CommitProposal proposal{.garbage = std::move(step.garbage),
+                          .history_update = step.update.SerializeAsString()};
+  co_return co_await commit_proposal(std::move(proposal), std::move(ticket));
+}
+
+Task<Status> HistoryKeeper::commit_proposal(CommitProposal proposal,
+                                            std::shared_ptr<TransactionTicket> ticket) {
+  if (!ticket) {
+    CO_ASSIGN_OR_RETURN(ticket, log_.begin_transaction());
+  }
   const AsyncValue<Result<Lsn>> decision;
-  CommitProposal proposal{.garbage = std::move(step.garbage)};
   proposal.on_decision = [decision](const Result<Lsn>& result) { decision.set(result); };
-  proposal.history_update = step.update.SerializeAsString();
   log_.propose_commit(ticket->id, std::move(proposal));
   log_.finish_uploads(ticket->id, {});
   CO_RETURN_IF_ERROR(co_await decision.wait());

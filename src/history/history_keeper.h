@@ -4,15 +4,18 @@
 
 #include <deque>
 #include <functional>
+#include <span>
 
 #include "catalog/catalog.h"
 #include "common/event.h"
+#include "history/purge_request.h"
 #include "replication/commit_log.h"
 #include "replication/replication_status.h"
 
 namespace fenceline {
 
 struct HistoryStep;
+struct PurgePlan;
 
 struct HistoryOptions {
   Duration retention{};
@@ -40,18 +43,23 @@ class HistoryKeeper {
   /// Waits for the poll interval or a purge, and runs the steps that are due. Call it in a loop.
   Task<> run_round();
 
-  /// See `plan_purge`. Returns its other tables, once the log has all its garbage.
-  /// Errors: also those of a commit.
-  Task<Result<std::vector<QualifiedName>>> purge_history(std::vector<QualifiedName> names);
+  /// See `plan_purge`. Returns once the log has all its garbage. Errors: also kQueryCanceled, and
+  /// those of a commit. Only after kCommitOutcomeUnknown can a version have ended.
+  Task<Result<PurgeReport>> purge_history(PurgeRequest request);
 
  private:
-  struct PurgeRequest {
-    std::vector<QualifiedName> names;
-    AsyncValue<Result<std::vector<QualifiedName>>> result;
+  struct QueuedPurge {
+    PurgeRequest request;
+    AsyncValue<Result<PurgeReport>> result;
   };
 
   Task<Status> run_due_steps();
-  Task<Result<std::vector<QualifiedName>>> run_purge(std::vector<QualifiedName> names);
+  /// Drops merged segments, and changes nothing else.
+  Task<Result<PurgePlan>> prepare_purge(const PurgeRequest& request);
+  Task<Result<PurgeReport>> run_purge(const PurgeRequest& request);
+  /// Logs `step` with the first part of `garbage`, and removes that part.
+  Task<Status> commit_purge_step(HistoryStep step, std::span<const Garbage>& garbage);
+  Task<Status> commit_proposal(CommitProposal proposal, std::shared_ptr<TransactionTicket> ticket);
   /// `ticket` has named the objects of `step`, or is null if there are none.
   Task<Status> commit_step(HistoryStep step, std::shared_ptr<TransactionTicket> ticket);
 
@@ -66,7 +74,7 @@ class HistoryKeeper {
   /// The waits since a release first met the damage that still prevents it.
   std::optional<Duration> damage_duration_;
   TimePoint next_warning_time_;
-  std::deque<PurgeRequest> purge_requests_;
+  std::deque<QueuedPurge> purge_requests_;
   std::shared_ptr<Event> purge_requested_ = std::make_shared<Event>();
 };
 

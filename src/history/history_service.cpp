@@ -77,10 +77,17 @@ Task<Status> HistoryService::scan_commits(const CommitScan& scan,
   co_return co_await asio::co_spawn(executor_, reader.scan_commits(scan), asio::use_awaitable);
 }
 
-Task<Result<std::vector<QualifiedName>>> HistoryService::purge_history(
-    std::vector<QualifiedName> names, const Interruption& interruption) {
-  FENCELINE_ASSERT(keeper_ != nullptr && !names.empty());
-  return await_on(executor_, keeper_->purge_history(std::move(names)), interruption);
+Task<Result<PurgeReport>> HistoryService::purge_history(PurgeRequest request,
+                                                        const Interruption& interruption) {
+  FENCELINE_ASSERT(keeper_ != nullptr && !request.names.empty());
+  CO_RETURN_IF_ERROR(interruption.check());
+  const std::shared_ptr<PurgeCancellation> cancellation = request.cancellation;
+  const auto report = start_in_background(executor_, keeper_->purge_history(std::move(request)));
+  const Result<Result<PurgeReport>> early_report =
+      co_await wait_interruptibly(report, interruption);
+  if (early_report) co_return *early_report;
+  if (cancellation->try_cancel()) co_return std::unexpected(early_report.error());
+  co_return co_await report.wait();
 }
 
 Task<Status> HistoryService::wait_for_replay(HistoryPosition position, Deadline deadline) {

@@ -9,7 +9,7 @@
 
 #include "common/interruption.h"
 #include "common/task.h"
-#include "schema/table_definition.h"
+#include "history/purge_request.h"
 
 namespace fenceline {
 
@@ -39,9 +39,8 @@ class HistoryService {
   /// See `HistoryReader::scan_commits`. The functions of `scan` run while the caller is suspended.
   Task<Status> scan_commits(const CommitScan& scan, const Interruption& interruption);
 
-  /// See `HistoryKeeper::purge_history`. The purge continues after an interruption.
-  Task<Result<std::vector<QualifiedName>>> purge_history(std::vector<QualifiedName> names,
-                                                         const Interruption& interruption);
+  /// See `HistoryKeeper::purge_history`. Ignores `interruption` once the purge is being logged.
+  Task<Result<PurgeReport>> purge_history(PurgeRequest request, const Interruption& interruption);
 
  private:
   Task<Result<std::shared_ptr<const CatalogSnapshot>>> resolve_position(HistoryPosition position,

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "history/history_reader.h"
+#include "history/purge_request.h"
 
 /// The changes of the history's state. Each function reads the bucket at most, and returns one
 /// HISTORY record, which the log accepts only if the state is still the one that was read.
@@ -49,17 +50,16 @@ Task<Result<HistoryStep>> plan_release(const HistoryReader& reader, bool tolerat
 // purge_step.cpp
 struct PurgePlan {
   HistoryStep step;
-  /// The other existing tables whose former versions end.
-  std::vector<QualifiedName> other_tables;
+  PurgeReport report;
   /// The tables whose merged index segments may have the keys of purged rows. If there is one,
   /// `step` is unusable: drop those segments, and plan again with these as `cleared_tables`.
   std::vector<TableEntry> merged_tables;
 };
-/// Ends the former versions of the tables, existing or dropped, that have the first of `names` that
-/// any has. So end those of each table that has referenced one of their objects, or whose
-/// merged segments may have their keys. Without `has_transfers`, commits bypass the history, so
-/// that can be any table. Errors: kUndefinedTable; kDependentObjectsStillExist if another table
-/// still references one; kProgramLimitExceeded.
+/// Ends the former versions of the named tables of `find_purge_scope`. So end those of each table
+/// that has held their rows or referenced one of their objects, or whose merged segments may have
+/// their keys. Without `has_transfers`, commits bypass the history, so that can be any table.
+/// Errors: also kDependentObjectsStillExist if another table still references one of those objects;
+/// kProgramLimitExceeded.
 Task<Result<PurgePlan>> plan_purge(const HistoryReader& reader, std::vector<QualifiedName> names,
                                    bool has_transfers = true,
                                    std::set<TableId> cleared_tables = {});

@@ -13,6 +13,7 @@
 #include "common/concurrency.h"
 #include "history/history_step.h"
 #include "history/object_marks.h"
+#include "history/purge_scope.h"
 
 namespace fenceline {
 namespace {
@@ -34,14 +35,16 @@ class PurgePlanner {
       : reader_(reader),
         state_(reader.get_state()),
         snapshot_(reader.get_snapshot()),
-        has_transfers_(has_transfers),
+        has_transfers_(has_transfers && !state_.index->has_lost_transfers()),
         cleared_tables_(std::move(cleared_tables)) {}
 
   Task<Result<PurgePlan>> plan_step(const std::vector<QualifiedName>& names) {
-    CO_ASSIGN_OR_RETURN(const std::set<TableId> named_tables, co_await find_tables(names));
+    CO_ASSIGN_OR_RETURN(scope_,
+                        co_await find_purge_scope(reader_, names, has_transfers_, cleared_tables_));
+    for (const TableId id : scope_.connected_tables) tables_.try_emplace(id, reader_.get_loader());
     CO_RETURN_IF_ERROR(co_await read_former_versions());
     for (auto& [id, table] : tables_) CO_RETURN_IF_ERROR(co_await mark_table(id, table));
-    for (const TableId id : named_tables) add_purged_table(tables_.at(id));
+    for (const TableId id : scope_.named_tables) add_purged_table(tables_.at(id));
     for (const auto& [id, table] : tables_) {
       if (table.is_purged || !purged_objects_.has_common_object(table.current_objects)) continue;
       co_return make_error(ErrorCode::kDependentObjectsStillExist,
@@ -49,17 +52,16 @@ class PurgePlanner {
                            "its objects; drop that table, or run VACUUM FULL on it",
                            names[0].name, snapshot_.find_table(id)->name.name);
     }
-    add_sharing_tables();
-    for (auto& [id, table] : tables_) {
+    named_objects_.add_marks(purged_objects_);
+    for (const TableId id : list_sharing_tables()) add_purged_table(tables_.at(id));
+    for (const TableId id : scope_.holding_tables) add_purged_table(tables_.at(id));
+    for (const TableId id : scope_.earlier_tables) {
+      ConnectedTable& table = tables_.at(id);
       if (table.is_purged) continue;
       CO_ASSIGN_OR_RETURN(const bool is_stale, co_await has_stale_merged_segment(table));
       if (is_stale || cleared_tables_.contains(id)) add_purged_table(table);
     }
-    // `plan_release` cannot mark a purged version, so none may lead to a shared object's next
-    // table.
-    while (has_sharing_group_ && add_sharing_tables()) {
-    }
-    PurgePlan plan{HistoryStep(state_)};
+    PurgePlan plan{HistoryStep(state_), {scope_.name, {}, scope_.renamed_tables}};
     if (cleared_tables_.empty()) {
       // No group connects a former parent if its transfer has bypassed the history.
       const std::vector<const TableEntry*> entries = snapshot_.list_tables();
@@ -75,18 +77,22 @@ class PurgePlanner {
     plan.step.update.set_max_restore_lsn(snapshot_.get_lsn().value);
     proto::HistoryIndex& index = *plan.step.update.mutable_index();
     index.set_purge_count(index.purge_count() + 1);
+    index.clear_has_lost_transfers();
     if (snapshot_.get_lsn() <= state_.released_lsn) co_return plan;
     proto::HistoryPurge& purge = *index.add_purges();
     purge.set_lsn(snapshot_.get_lsn().value);
     CO_RETURN_IF_ERROR(co_await add_unlinked_objects(purge));
     for (const auto& [id, table] : tables_) {
       if (!table.is_purged) continue;
-      proto::TableRoot& root = *purge.add_tables();
-      root.set_table_id(id.value);
+      encode_root(id, *purge.add_tables());
       const TableEntry* entry = snapshot_.find_table(id);
-      if (entry == nullptr) continue;
-      encode_reference(entry->version, *root.mutable_version());
-      if (!named_tables.contains(id)) plan.other_tables.push_back(entry->name);
+      if (entry == nullptr || scope_.named_tables.contains(id)) continue;
+      plan.report.other_tables.push_back(entry->name);
+      std::erase(plan.report.renamed_tables, entry->name);
+    }
+    // `plan_release` cannot mark a purged version, through which a shared object may have passed.
+    if (scope_.has_sharing_group) {
+      for (const TableId id : list_sharing_tables()) encode_root(id, *purge.add_receiving_tables());
     }
     co_return plan;
   }
@@ -102,66 +108,24 @@ class PurgePlanner {
     ObjectMarks current_objects;
     /// Also those of the former versions that no earlier purge has ended.
     ObjectMarks readable_objects;
-    /// Whether it was dropped after it had given its rows to a named table. ATTACH can rewrite them
-    /// in that transaction, so that the two have no common object.
-    bool is_dropped_source = false;
     bool is_purged = false;
   };
 
-  /// Returns the named tables, and fills `tables_` with the tables that are connected to them.
-  Task<Result<std::set<TableId>>> find_tables(const std::vector<QualifiedName>& names) {
-    TableGroups links;
-    std::set<TableId> sharing_tables;
-    for (const proto::SharingGroup& group : state_.index->sharing_groups()) {
-      links.add_group(group);
-      for (const std::uint64_t id : group.table_ids()) sharing_tables.insert(TableId{id});
+  void encode_root(TableId id, proto::TableRoot& root) const {
+    root.set_table_id(id.value);
+    if (const TableEntry* entry = snapshot_.find_table(id))
+      encode_reference(entry->version, *root.mutable_version());
+  }
+
+  void add_unused_trees(const proto::HistoryCommit& commit) {
+    if (commit.unused_trees().empty()) return;
+    for (const TableId id : list_commit_tables(commit)) {
+      if (!tables_.contains(id)) continue;
+      for (const proto::ObjectReference& message : commit.unused_trees()) {
+        if (const auto root = decode_reference(message))
+          tables_.at(id).unused_trees.push_back(*root);
+      }
     }
-    for (const proto::SharingGroup& group : state_.index->transfer_groups()) links.add_group(group);
-    std::map<QualifiedName, std::set<TableId>> named_tables;
-    for (const QualifiedName& name : names) {
-      const TableEntry* entry = snapshot_.find_relation(name);
-      if (entry != nullptr && entry->name == name) named_tables[name].insert(entry->id);
-    }
-    // The targets of the exchanges of each dropped table.
-    std::map<TableId, std::set<TableId>> exchange_targets;
-    CommitScan scan;
-    scan.visit_commit = [&](const proto::HistoryCommit& commit) {
-      for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
-        links.add_transfer(transfer);
-        const TableId source{transfer.source_table_id()};
-        if (transfer.has_source_lsn()) {
-          sharing_tables.insert(source);
-        } else if (snapshot_.find_table(source) == nullptr) {
-          exchange_targets[source].insert(TableId{transfer.target_table_id()});
-        }
-      }
-      for (const proto::TableChange& change : commit.undo_changes()) {
-        if (change.has_base_version()) continue;
-        const QualifiedName name{change.new_entry().schema(), change.new_entry().name()};
-        if (std::ranges::contains(names, name))
-          named_tables[name].insert(TableId{change.table_id()});
-      }
-      return true;
-    };
-    CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
-    for (const QualifiedName& name : names) {
-      if (!named_tables.contains(name)) continue;
-      std::set<TableId> members = named_tables.at(name);
-      members.insert(cleared_tables_.begin(), cleared_tables_.end());
-      if (!has_transfers_) {
-        for (const TableEntry* entry : snapshot_.list_tables()) members.insert(entry->id);
-      }
-      for (const std::set<TableId>& group : links.list_groups(members)) {
-        has_sharing_group_ |= contains_any(group, sharing_tables);
-        for (const TableId id : group) {
-          ConnectedTable& table = tables_.try_emplace(id, reader_.get_loader()).first->second;
-          table.is_dropped_source = contains_any(named_tables.at(name), exchange_targets[id]);
-        }
-      }
-      co_return named_tables.at(name);
-    }
-    co_return make_error(ErrorCode::kUndefinedTable,
-                         "relation \"{}\" does not exist, and has no history", names[0].name);
   }
 
   Task<Status> read_former_versions() {
@@ -174,12 +138,9 @@ class PurgePlanner {
         // The commit that creates a table replaces no version.
         if (const auto version = decode_reference(change.new_entry().version()))
           table->second.former_versions.emplace_back(Lsn{commit.lsn()}, *version);
-        for (const proto::ObjectReference& message : commit.unused_trees()) {
-          if (const auto root = decode_reference(message))
-            table->second.unused_trees.push_back(*root);
-        }
         ++version_count;
       }
+      add_unused_trees(commit);
       return version_count <= kMaxPurgedObjectCount;
     };
     CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
@@ -214,19 +175,19 @@ class PurgePlanner {
     co_return false;
   }
 
-  /// Appends `entry` if it has a merged index segment, and is purged or has merged a purged
-  /// segment.
+  /// Appends `entry` if it has a merged index segment, and is purged or has merged a segment of a
+  /// named table.
   Task<Status> append_merged_table(const TableEntry& entry,
                                    std::vector<TableEntry>& entries) const {
     const bool is_table_purged = tables_.contains(entry.id) && tables_.at(entry.id).is_purged;
     const ObjectLoader& load_object = reader_.get_loader();
     CO_ASSIGN_OR_RETURN(const SharedBytes version_bytes, co_await load_object(entry.version));
     CO_ASSIGN_OR_RETURN(const auto stored, decode_table_version(version_bytes.get_view()));
-    const auto is_purged = [this](const ObjectId& id) { return purged_objects_.is_marked(id); };
+    const auto is_named = [this](const ObjectId& id) { return named_objects_.is_marked(id); };
     for (const MergedSegmentReference& reference : stored.version.merged_segments) {
       CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await load_object(reference.object));
       CO_ASSIGN_OR_RETURN(const MergedSegment merged, decode_merged_segment(bytes.get_view()));
-      if (!is_table_purged && std::ranges::none_of(merged.source_ids, is_purged)) continue;
+      if (!is_table_purged && std::ranges::none_of(merged.source_ids, is_named)) continue;
       entries.push_back(entry);
       break;
     }
@@ -238,16 +199,14 @@ class PurgePlanner {
     purged_objects_.add_marks(table.readable_objects);
   }
 
-  /// Purges the tables that have referenced an object of a purged one. Returns whether any has.
-  bool add_sharing_tables() {
-    std::vector<ConnectedTable*> sharing_tables;
-    for (ConnectedTable& table : tables_ | std::views::values) {
-      if (!table.is_purged &&
-          (table.is_dropped_source || purged_objects_.has_common_object(table.readable_objects)))
-        sharing_tables.push_back(&table);
+  /// Returns the unpurged tables that have referenced an object of a purged one.
+  std::vector<TableId> list_sharing_tables() const {
+    std::vector<TableId> ids;
+    for (const auto& [id, table] : tables_) {
+      if (!table.is_purged && purged_objects_.has_common_object(table.readable_objects))
+        ids.push_back(id);
     }
-    for (ConnectedTable* table : sharing_tables) add_purged_table(*table);
-    return !sharing_tables.empty();
+    return ids;
   }
 
   /// The transaction of an unused tree can also have changed a table that is not marked.
@@ -305,7 +264,7 @@ class PurgePlanner {
       }
     }
     for (const auto& [id, table] : tables_) {
-      if (!table.is_purged && !purge.unlinked_objects().empty())
+      if (!table.is_purged && !table.former_versions.empty() && !purge.unlinked_objects().empty())
         purge.add_retaining_table_ids(id.value);
     }
     co_return Status();
@@ -316,11 +275,12 @@ class PurgePlanner {
   const CatalogSnapshot& snapshot_;
   const bool has_transfers_;
   const std::set<TableId> cleared_tables_;
+  PurgeScope scope_;
   std::map<TableId, ConnectedTable> tables_;
-  /// Whether one of `tables_` is in a sharing group, or will be.
-  bool has_sharing_group_ = false;
   /// The objects of the purged tables, those of their current versions too.
   ObjectMarks purged_objects_{reader_.get_loader()};
+  /// Those of the named tables. A staging table also has objects of unrelated ones.
+  ObjectMarks named_objects_{reader_.get_loader()};
   ObjectMarks retained_objects_{reader_.get_loader()};
 };
 

@@ -91,6 +91,7 @@ class ReleasePlanner {
         list_commit_tables(commit), list_unlinked_objects(commit), purge_count);
     changed_tables_.insert(released.tables.begin(), released.tables.end());
     add_transfers(commit);
+    add_dropped_names(commit);
     entry_count_ += std::max<std::size_t>(released.unlinked_objects.size(), 1);
     if (entry_count_ >= kMaxStepGarbageCount) end_lsn_ = Lsn{commit.lsn()};
     return entry_count_ < kMaxStepGarbageCount;
@@ -116,6 +117,30 @@ class ReleasePlanner {
     dropped_tables_.merge(dropped_tables);
   }
 
+  void add_dropped_names(const proto::HistoryCommit& commit) {
+    for (const proto::TableChange& change : commit.undo_changes()) {
+      if (change.has_base_version()) continue;
+      dropped_names_.emplace(
+          TableId{change.table_id()},
+          compute_name_hash(change.new_entry().schema(), change.new_entry().name()));
+    }
+    for (const proto::DroppedTable& table : commit.description().dropped_tables()) {
+      dropped_names_.emplace(TableId{table.table_id()},
+                             compute_name_hash(table.schema(), table.name()));
+    }
+  }
+
+  /// Lets the purge of a dropped table's name find its group, which that table has left.
+  void add_links(const std::map<TableId, TableId>& remaining_members) {
+    for (const auto& [table, name_hash] : dropped_names_) {
+      proto::TableLink& link = *step_.update.add_links();
+      link.set_table_id(table.value);
+      link.set_name_hash(name_hash);
+      if (const auto member = remaining_members.find(table); member != remaining_members.end())
+        link.set_connected_table_id(member->second.value);
+    }
+  }
+
   /// A merged segment can hold the keys of transferred rows for longer than the history holds the
   /// transfer, so `plan_purge` needs these groups.
   std::vector<std::set<TableId>> find_transfer_groups() {
@@ -131,7 +156,14 @@ class ReleasePlanner {
       return dropped_tables_.contains(table) && reader_.get_snapshot().find_table(table) == nullptr;
     };
     std::vector<std::set<TableId>> groups = transfer_links_.list_joined_groups();
-    for (std::set<TableId>& group : groups) std::erase_if(group, is_dropped);
+    std::map<TableId, TableId> remaining_members;
+    for (std::set<TableId>& group : groups) {
+      const auto remaining = std::ranges::find_if_not(group, is_dropped);
+      for (const TableId table : group)
+        remaining_members[table] = remaining != group.end() ? *remaining : *group.begin();
+      std::erase_if(group, is_dropped);
+    }
+    add_links(remaining_members);
     std::erase_if(groups, [](const std::set<TableId>& group) { return group.size() < 2; });
     return groups;
   }
@@ -186,8 +218,10 @@ class ReleasePlanner {
     }
     // A purged version is marked as of its purge, by when any of these tables can have its objects.
     for (const proto::HistoryPurge& purge : state_.index->purges()) {
-      for (const proto::TableRoot& root : purge.tables())
-        links_.join_tables(TableId{purge.tables(0).table_id()}, TableId{root.table_id()});
+      for (const auto* roots : {&purge.tables(), &purge.receiving_tables()}) {
+        for (const proto::TableRoot& root : *roots)
+          links_.join_tables(TableId{purge.tables(0).table_id()}, TableId{root.table_id()});
+      }
     }
     return links_.list_groups(members);
   }
@@ -202,11 +236,11 @@ class ReleasePlanner {
         roots.push_back({table, entry->version});
       }
     }
-    const auto add_later_roots = [&](const auto& event) -> Status {
-      for (const proto::TableRoot& root : event.tables()) {
+    const auto add_later_roots = [&](Lsn lsn, const auto& messages) -> Status {
+      for (const proto::TableRoot& root : messages) {
         const TableId table{root.table_id()};
-        if (event.lsn() <= end_lsn_.value || !root.has_version() || !tables.contains(table) ||
-            state_.is_purged(table, Lsn{event.lsn()})) {
+        if (lsn <= end_lsn_ || !root.has_version() || !tables.contains(table) ||
+            state_.is_purged(table, lsn)) {
           continue;
         }
         ASSIGN_OR_RETURN(const ObjectReference version, decode_reference(root.version()));
@@ -214,12 +248,31 @@ class ReleasePlanner {
       }
       return {};
     };
-    for (const auto& restore : state_.restores) CO_RETURN_IF_ERROR(add_later_roots(*restore));
-    for (const auto& purge : state_.index->purges()) CO_RETURN_IF_ERROR(add_later_roots(purge));
+    for (const auto& restore : state_.restores)
+      CO_RETURN_IF_ERROR(add_later_roots(Lsn{restore->lsn()}, restore->tables()));
+    for (const auto& purge : state_.index->purges()) {
+      CO_RETURN_IF_ERROR(add_later_roots(Lsn{purge.lsn()}, purge.tables()));
+      CO_RETURN_IF_ERROR(add_later_roots(Lsn{purge.lsn()}, purge.receiving_tables()));
+    }
     CO_RETURN_IF_ERROR(co_await marks_.mark_trees(std::move(roots)));
+    CO_RETURN_IF_ERROR(co_await mark_received_objects(tables));
     for (auto& [purge_count, objects] : candidates) {
       CO_ASSIGN_OR_RETURN(const auto garbage, co_await marks_.select_garbage(std::move(objects)));
       step_.garbage.insert(step_.garbage.end(), garbage.begin(), garbage.end());
+    }
+    co_return Status();
+  }
+
+  /// An object that a purged version has given to another table is in that table's root of the
+  /// purge, or else among the objects that are released with the purge.
+  Task<Status> mark_received_objects(const std::set<TableId>& tables) {
+    for (const proto::HistoryPurge& purge : state_.index->purges()) {
+      if (purge.lsn() <= end_lsn_.value || purge.receiving_tables().empty() ||
+          !tables.contains(TableId{purge.receiving_tables(0).table_id()})) {
+        continue;
+      }
+      // Unlike `mark_trees`, it accepts that some are already collected.
+      CO_RETURN_IF_ERROR(co_await marks_.select_garbage(decode_garbage(purge.unlinked_objects())));
     }
     co_return Status();
   }
@@ -237,6 +290,7 @@ class ReleasePlanner {
   void update_index(const std::vector<std::set<TableId>>& groups) {
     step_.update.set_released_lsn(end_lsn_.value);
     proto::HistoryIndex& index = *step_.update.mutable_index();
+    if (has_lost_commits_) index.set_has_lost_transfers(true);
     encode_groups(groups, *index.mutable_sharing_groups());
     encode_groups(find_transfer_groups(), *index.mutable_transfer_groups());
     const auto erase_released = [&](auto& messages, auto get_lsn) {
@@ -260,6 +314,8 @@ class ReleasePlanner {
   TableGroups links_;
   TableGroups transfer_links_;
   std::set<TableId> dropped_tables_;
+  /// With the hash of each name.
+  std::set<std::pair<TableId, std::uint64_t>> dropped_names_;
   /// The groups of these tables stay whole until a later restore or purge is released.
   std::set<TableId> pending_tables_;
   ObjectMarks marks_{reader_.get_loader()};

@@ -23,6 +23,12 @@ std::vector<std::set<TableId>> TableGroups::list_groups(const std::set<TableId>&
   return groups;
 }
 
+std::set<TableId> TableGroups::list_members(const std::set<TableId>& tables) const {
+  std::set<TableId> members;
+  for (std::set<TableId>& group : list_groups(tables)) members.merge(group);
+  return members;
+}
+
 std::vector<std::set<TableId>> TableGroups::list_joined_groups() const {
   return list_groups(neighbors_ | std::views::keys | std::ranges::to<std::set>());
 }
@@ -32,6 +38,8 @@ std::set<TableId> list_commit_tables(const proto::HistoryCommit& commit) {
   for (const auto& change : commit.undo_changes()) tables.insert(TableId{change.table_id()});
   for (const auto& transfer : commit.description().transfers())
     tables.insert({TableId{transfer.source_table_id()}, TableId{transfer.target_table_id()}});
+  for (const auto& table : commit.description().dropped_tables())
+    tables.insert(TableId{table.table_id()});
   return tables;
 }
 

@@ -26,6 +26,8 @@ class TableGroups {
 
   /// Returns the sets that have one of `tables`.
   std::vector<std::set<TableId>> list_groups(const std::set<TableId>& tables) const;
+  /// Returns the union of those sets.
+  std::set<TableId> list_members(const std::set<TableId>& tables) const;
   /// Returns the sets of the joined tables.
   std::vector<std::set<TableId>> list_joined_groups() const;
 

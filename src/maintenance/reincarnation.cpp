@@ -39,6 +39,15 @@ Result<RecoveryPoint> select_point(const std::vector<RecoveryPoint>& points,
   return refusal;
 }
 
+/// No commit records this drop, so only the link lets a purge find the name in the long term.
+void drop_lost_table(LogState& state, TableId table) {
+  const QualifiedName& name = state.tables.at(table).name;
+  auto links = std::make_shared<std::vector<TableLink>>(*state.history.links);
+  links->push_back({table, {}, compute_name_hash(name.schema, name.name)});
+  state.history.links = std::move(links);
+  state.tables.erase(table);
+}
+
 class Reincarnation {
  public:
   Reincarnation(ObjectReader& reader, ObjectWriter& writer, ReincarnationOptions options)
@@ -60,7 +69,7 @@ class Reincarnation {
     const VerificationReport& losses = point.losses;
     for (const TableId table : losses.lost_tables) {
       spdlog::warn("dropping table {}", format_table_name(point.state, table));
-      point.state.tables.erase(table);
+      drop_lost_table(point.state, table);
     }
     if (pointer.message && pointer.message->needs_sweep())
       spdlog::warn("the backup may keep purged objects; delete the orphans that `verify` lists");

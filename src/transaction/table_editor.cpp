@@ -311,6 +311,8 @@ Task<Status> TableEditor::check_default_rows() {
 
 void TableEditor::drop_partition(std::size_t index) {
   discard_content(transaction_.get_writer_services().sink, partitions_.get_view(index).content);
+  if (!partitions_.get_view(index).content.is_empty())
+    transaction_.get_recorder().record_removal({entry_.id, partitions_[index].name});
   directory_.remove_partition(partitions_[index]);
   definition_.listed_partition_tables.erase(partitions_[index].name);
   partitions_.remove_partition(index);
@@ -321,6 +323,7 @@ void TableEditor::truncate_partition(std::size_t index) {
   if (partitions_.get_view(index).content.is_empty()) return;
   discard_content(transaction_.get_writer_services().sink, partitions_.get_view(index).content);
   partitions_.set_content(index, {});
+  transaction_.get_recorder().record_removal({entry_.id, partitions_[index].name});
 }
 
 Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_t index,
@@ -342,7 +345,8 @@ Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_
             : check_partition_bounds(services.cache, source, content, column, partition);
     CO_RETURN_IF_ERROR(co_await std::move(check));
   }
-  if (!std::ranges::contains(origins_, origin) && !content.is_empty()) origins_.push_back(origin);
+  origin.partition_name = partition.name;
+  if (!content.is_empty()) origins_.push_back(std::move(origin));
   const PartitionWriter writer(services, definition_);
   CO_ASSIGN_OR_RETURN(PartitionContent adopted,
                       co_await writer.adopt_content(std::move(content), source));
@@ -364,12 +368,20 @@ Task<Status> TableEditor::exchange_partition(std::size_t index, TableEditor& oth
   const ChangeRecorder::Source origin{entry_.id};
   const ChangeRecorder::Source other_origin{other.entry_.id};
   const PartitionContent incoming = other.partitions_[0].content;
+  const bool gives_rows = !partitions_.get_view(index).content.is_empty();
   CO_ASSIGN_OR_RETURN(PartitionContent outgoing,
                       co_await install_partition_content(index, incoming, other.definition_,
                                                          other_origin, kOperation));
   CO_RETURN_IF_ERROR(co_await other.install_partition_content(0, std::move(outgoing), definition_,
                                                               origin, kOperation));
   ChangeRecorder& recorder = transaction_.get_recorder();
+  const ChangeRecorder::Location location{entry_.id, partitions_[index].name};
+  const ChangeRecorder::Location other_location{other.entry_.id};
+  if (!incoming.is_empty()) {
+    recorder.record_move(other_location, location, gives_rows);
+  } else if (gives_rows) {
+    recorder.record_move(location, other_location, false);
+  }
   recorder.record_command(entry_.id, "EXCHANGE PARTITION", partitions_[index].name);
   recorder.record_command(other.entry_.id, "EXCHANGE PARTITION", "");
   co_return Status();
@@ -397,7 +409,9 @@ void TableEditor::finish() {
   }
   ChangeRecorder& recorder = transaction_.get_recorder();
   recorder.record_structure_change(id);
-  for (const ChangeRecorder::Source& origin : origins_) recorder.record_transfer(origin, id);
+  recorder.record_name(id, entry_.name);
+  for (const ChangeRecorder::Source& origin : std::exchange(origins_, {}))
+    recorder.record_transfer(origin, id);
 }
 
 }  // namespace fenceline

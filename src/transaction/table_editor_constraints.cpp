@@ -1,5 +1,8 @@
 // The members of `TableEditor` that read or rewrite rows for a constraint.
 
+#include "common/checksum.h"
+#include "common/cryptography.h"
+#include "transaction/content_disposal.h"
 #include "transaction/row_changes.h"
 #include "transaction/row_visitor.h"
 #include "transaction/table_editor.h"
@@ -87,6 +90,9 @@ Task<Status> TableEditor::drop_primary_key() {
 Task<Status> TableEditor::rewrite_column(ColumnDefinition column, RowConversion convert_rows) {
   TableVersion source = make_version();
   const std::size_t index = definition_.get_column_index(column.id);
+  // Also without rows, since former versions have some.
+  if (entry_.id != TableId())
+    column.rewrite_id = compute_checksum(generate_random_bytes(sizeof(column.rewrite_id))).value;
   definition_.columns[index] = std::move(column);
   co_return add_table_subject(
       co_await rewrite_rows(std::move(source), std::nullopt, std::move(convert_rows)));
@@ -98,7 +104,11 @@ Task<Status> TableEditor::rewrite_rows(TableVersion source,
   if (!has_rows()) co_return Status();
   // The discarded objects stay readable until the end of the statement.
   for (std::size_t index = 0; index < partitions_.size(); ++index) {
-    if (only_partition.value_or(index) == index) truncate_partition(index);
+    const ContentView content = partitions_.get_view(index).content;
+    if (only_partition.value_or(index) != index || content.is_empty()) continue;
+    // `truncate_partition` would record that the rows are removed.
+    discard_content(transaction_.get_writer_services().sink, content);
+    partitions_.set_content(index, {});
   }
   finish();
   const auto columns = definition_.columns | std::views::transform(&ColumnDefinition::id) |

@@ -55,7 +55,39 @@ TableDefinition project_definition(const TableVersion& past, const TableDefiniti
   std::erase_if(projected.checks, [&](const CheckDefinition& check) {
     return std::ranges::any_of(check.columns, is_dropped);
   });
+  // Equal text can have another meaning for another type, also for one that has taken its name.
+  const auto is_retyped = [&](ColumnId id) {
+    return past.definition->get_column(id).type != current.get_column(id).type;
+  };
+  for (CheckDefinition& check : projected.checks) {
+    if (std::ranges::any_of(check.columns, is_retyped) || check.expression.contains('.'))
+      check.is_validated = false;
+  }
   return projected;
+}
+
+/// Identifies the meaning of the values of `column`, also after a restore has copied it to another
+/// table.
+std::uint64_t get_rewrite_id(const ColumnDefinition& column, TableId table) {
+  return column.rewrite_id != 0 ? column.rewrite_id : table.value;
+}
+
+/// Whether the rows of `past` lack the values that `column` of `table` has for them.
+bool is_recomputed(const ColumnDefinition& column, TableId table, const TableState& past) {
+  const std::vector<ColumnDefinition>& columns = past.version->definition->columns;
+  const bool is_same_table = past.entry.id == table;
+  const auto past_column = is_same_table
+                               ? std::ranges::find(columns, column.id, &ColumnDefinition::id)
+                               : std::ranges::find(columns, column.name, &ColumnDefinition::name);
+  if (past_column == columns.end()) {
+    // A rewrite converts the initial value of a later column, or else leaves NULL. A column that
+    // has replaced one of its name stands for that one's values.
+    return (column.rewrite_id != 0 && is_null(column.initial_value)) ||
+           past.version->definition->find_column_index(column.name).has_value();
+  }
+  // `check_same_columns` compares generation expressions, and the types of an unrelated table.
+  if (column.is_generated() || (!is_same_table && column.rewrite_id == 0)) return false;
+  return get_rewrite_id(column, table) != get_rewrite_id(*past_column, past.entry.id);
 }
 
 bool have_same_objects(const ContentView& left, const ContentView& right) {
@@ -114,6 +146,9 @@ Task<Status> TableEditor::restore_table(const TableState& past, Lsn lsn) {
   }
   for (std::size_t index = 0; index < replaced.size(); ++index) {
     const PartitionView partition = replaced.get_view(index);
+    // `finish` records the restored rows.
+    if (!partition.content.is_empty())
+      transaction_.get_recorder().record_removal({entry_.id, std::string(partition.name)});
     const std::optional<std::size_t> successor =
         partitions_.size() == 1 ? 0 : directory_.find_by_name(partitions_, partition.name);
     if (!successor ||
@@ -121,6 +156,10 @@ Task<Status> TableEditor::restore_table(const TableState& past, Lsn lsn) {
       discard_content(transaction_.get_writer_services().sink, partition.content);
   }
   definition_.checks = source.checks;
+  if (past.entry.id != entry_.id) {
+    for (ColumnDefinition& column : definition_.columns)
+      column.rewrite_id = get_rewrite_id(column, past.entry.id);
+  }
   // The former ones may refer to tables and columns that no longer exist.
   definition_.foreign_keys = current.foreign_keys;
   // Not earlier, because an installation rewrites the manifests if the definitions differ.
@@ -150,6 +189,13 @@ Task<Status> TableEditor::restore_partition(const TableState& past, Lsn lsn,
                          "lsn={}; restore the whole table",
                          entry_.name.name, lsn);
   }
+  for (const ColumnDefinition& column : definition_.columns) {
+    if (!is_recomputed(column, entry_.id, past)) continue;
+    co_return make_error(ErrorCode::kDatatypeMismatch,
+                         "cannot restore: column \"{}\" has been rewritten or replaced since "
+                         "lsn={}; restore the whole table, or the partition INTO another one",
+                         column.name, lsn);
+  }
   Partition partition = past.version->partitions[*past_index];
   PartitionContent content = std::exchange(partition.content, {});
   if (!find_partition(name)) {
@@ -169,6 +215,8 @@ Task<Status> TableEditor::restore_partition(const TableState& past, Lsn lsn,
   for (const ColumnDefinition& column : unproven_columns)
     CO_RETURN_IF_ERROR(co_await validate_not_null(select_partition(make_version(), index), column));
   discard_content(transaction_.get_writer_services().sink, replaced.get_view());
+  if (!replaced.is_empty())
+    transaction_.get_recorder().record_removal({entry_.id, std::string(name)});
   co_return Status();
 }
 

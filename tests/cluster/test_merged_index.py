@@ -306,15 +306,7 @@ def assert_purge_deletes_prefix(cluster, merge_prefix):
     [
         ("1ms", False),
         ("0", False),
-        pytest.param(
-            "0",
-            True,
-            marks=pytest.mark.xfail(
-                reason="V132: a detach without a history leaves no transfer",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
+        ("0", True),
     ],
 )
 def test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_expired(
@@ -331,6 +323,40 @@ def test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_ex
     if enables_history:
         restart_with_history(cluster)
     assert_purge_deletes_prefix(cluster, merge_prefix)
+
+
+@pytest.mark.parametrize("retention", ["1ms", "0"])
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_purge_of_an_expired_table_finds_its_former_parent(start_cluster, retention, is_recreated):
+    cluster = start_cluster(
+        *OPTIONS, UNLIMITED_STORE, f"--history-retention={retention}", replicas=0
+    )
+    merge_prefix = detach_before_history(cluster)
+    with cluster.connect() as connection:
+        connection.execute("DROP TABLE p0")
+    wait_until(lambda: sum(key.endswith(".table") for key in cluster.store.list_keys()) == 3)
+    restart_with_history(cluster)
+    if is_recreated:
+        with cluster.connect() as connection:
+            connection.execute("CREATE TABLE p0 (id integer)")
+    assert_purge_deletes_prefix(cluster, merge_prefix)
+
+
+def test_purge_keeps_the_stale_merged_segment_of_a_table_with_the_same_staging_table(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, "--history-retention=1h", replicas=0)
+    with cluster.connect() as connection:
+        lsn = create_lines(connection, 6)
+        wait_until(lambda: get_lsn(connection) > lsn)
+        connection.execute(
+            "CREATE TABLE other (LIKE staging INCLUDING ALL) PARTITION BY LIST (month)"
+        )
+        connection.execute("ALTER TABLE other ADD PARTITION p0 FOR VALUES IN (0)")
+        for table in ("lines", "other"):
+            connection.execute("TRUNCATE staging; INSERT INTO staging VALUES (1, 0, '')")
+            connection.execute(f"ALTER TABLE {table} EXCHANGE PARTITION p0 WITH TABLE staging")
+        connection.execute("ALTER TABLE other PURGE HISTORY")
+        former = f"lines FOR SYSTEM_VERSION AS OF {lsn + 1}"
+        assert find_lines(connection, 5, 0, table=former) == [(5, 0)]
 
 
 def test_purge_after_a_crash_erases_the_merged_segment_that_the_first_has_dropped(start_cluster):

@@ -183,9 +183,9 @@ Task<> HistoryWorkload::run_purges() {
     const std::optional<std::size_t> primary = find_primary();
     if (!primary) continue;
     const Lsn request_lsn = servers_[*primary].get_lsn();
-    const std::vector<QualifiedName> names(1, draw_name());
-    const auto result = co_await keepers_[*primary].purge_history(names);
-    checker_.record_purge(names[0], request_lsn, result.has_value());
+    const PurgeRequest request{{draw_name()}};
+    const auto result = co_await keepers_[*primary].purge_history(request);
+    checker_.record_purge(request.names[0], request_lsn, result.has_value());
     result ? environment_.count_event("purges") : check_error(result.error());
   }
 }

@@ -142,6 +142,8 @@ class DependencyCheck {
     }
     CO_RETURN_IF_ERROR(
         check_reference_types(key, *table.version->definition, *referenced->version->definition));
+    if (holds_one_of<RestoreTable>(statement_))
+      CO_RETURN_IF_ERROR(check_actions(*table.version->definition, key));
     if (!key.is_enforced) co_return Status();
     if (replaced_tables_.contains(table.entry.id))
       CO_RETURN_IF_ERROR(co_await check_installed_rows(table, key));

@@ -17,6 +17,9 @@ inline constexpr RelationLock kNewReferenceLock{LockMode::kShareRowExclusive, tr
 /// kForeignKeyViolation; kObjectInUse if a deferred check needs a former table.
 Task<Status> enforce_foreign_key_dependencies(Environment& environment, const Statement& statement);
 
+/// No action may assign to a generated column. Errors: kSyntaxError.
+[[nodiscard]] Status check_actions(const TableDefinition& table, const ForeignKeyDefinition& key);
+
 /// Equal values of the two tables must have equal encodings.
 /// Errors: kDatatypeMismatch; kFeatureNotSupported.
 [[nodiscard]] Status check_reference_types(const ForeignKeyDefinition& key,

@@ -75,7 +75,8 @@ Result<std::vector<ColumnId>> find_referenced_columns(const TableDefinition& tab
                     reference.table.name);
 }
 
-/// No action may assign to a generated column.
+}  // namespace
+
 Status check_actions(const TableDefinition& table, const ForeignKeyDefinition& key) {
   using enum ReferentialAction;
   const bool assigns_values = (key.update_action != kNoAction && key.update_action != kRestrict) ||
@@ -87,8 +88,6 @@ Status check_actions(const TableDefinition& table, const ForeignKeyDefinition& k
   return make_error(ErrorCode::kSyntaxError,
                     "invalid action for foreign key constraint containing generated column");
 }
-
-}  // namespace
 
 Status check_reference_types(const ForeignKeyDefinition& key, const TableDefinition& referencing,
                              const TableDefinition& referenced) {

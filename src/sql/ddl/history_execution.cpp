@@ -1,6 +1,7 @@
 #include "history/history_service.h"
 #include "sql/ddl/ddl_execution.h"
-#include "sql/ddl/sequence_ownership.h"
+#include "sql/ddl/restore_validation.h"
+#include "sql/ddl/sequence_restore.h"
 #include "sql/ddl/type_uses.h"
 #include "sql/ddl/view_dependencies.h"
 #include "sql/dialect/as_of_evaluation.h"
@@ -88,7 +89,10 @@ Task<Status> restore_as_new_table(Environment& environment, const RestoreTable& 
     CO_RETURN_IF_ERROR(co_await restore_partition_tables(environment, statement, *editor, past));
   CO_ASSIGN_OR_RETURN(const TableState table, co_await finish_relation(environment, *editor));
   TableEditor owner = environment.make_editor(table);
-  CO_RETURN_IF_ERROR(co_await restore_owned_sequences(environment, owner, past, past_snapshot));
+  CO_RETURN_IF_ERROR(co_await check_replaced_types(environment, owner, past, statement.as_of));
+  const TableDefinition no_columns;
+  CO_RETURN_IF_ERROR(
+      co_await restore_table_sequences(environment, owner, no_columns, past, past_snapshot));
   owner.finish();
   co_return Status();
 }
@@ -127,10 +131,14 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
     if (statement.partition_name) {
       CO_RETURN_IF_ERROR(
           co_await check_added_columns(environment, editor, past, *statement.partition_name));
+      CO_RETURN_IF_ERROR(co_await check_unrecorded_rewrites(context, editor, past, lsn));
+      CO_RETURN_IF_ERROR(
+          co_await restore_partition_sequences(environment, editor, past, past_snapshot));
     } else {
       CO_RETURN_IF_ERROR(co_await update_restored_types(environment, editor, statement.as_of));
-      CO_RETURN_IF_ERROR(
-          co_await restore_owned_sequences(environment, editor, past, past_snapshot));
+      CO_RETURN_IF_ERROR(co_await check_replaced_types(environment, editor, past, statement.as_of));
+      CO_RETURN_IF_ERROR(co_await restore_table_sequences(
+          environment, editor, *table->version->definition, past, past_snapshot));
     }
     CO_RETURN_IF_ERROR(
         co_await check_restored_view_columns(context, *table, editor.get_definition()));
@@ -152,36 +160,46 @@ Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
                          "history of that table",
                          statement.name.name, parent->name);
   }
-  std::vector<QualifiedName> names;
+  std::optional<TableState> table;
+  if (const TableEntry* entry = find_table(context, statement.name)) {
+    table.emplace(*entry);
+    CO_ASSIGN_OR_RETURN(table->version, co_await load_version(context, *entry));
+    if (!table->version->definition->is_table())
+      co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", statement.name);
+  }
+  PurgeRequest request;
   for (const std::string& schema : statement.name.schema.empty()
                                        ? get_search_schemas(context)
                                        : std::vector{statement.name.schema}) {
-    if (!is_system_schema(schema)) names.push_back({schema, statement.name.name});
+    const QualifiedName name{schema, statement.name.name};
+    if (!is_system_schema(schema) && !std::ranges::contains(request.names, name))
+      request.names.push_back(name);
   }
-  Result<std::vector<QualifiedName>> other_tables = make_undefined_table_error(statement.name);
-  if (!names.empty())
-    other_tables = co_await context.history->purge_history(names, *context.interruption);
-  if (!other_tables) {
+  request.describe_purge = [recorder = environment.get_transaction().get_recorder(),
+                            table](const QualifiedName& name) {
+    return recorder.describe_command("PURGE HISTORY", name, table);
+  };
+  Result<PurgeReport> report = make_undefined_table_error(statement.name);
+  if (!request.names.empty())
+    report = co_await context.history->purge_history(std::move(request), *context.interruption);
+  if (!report) {
     co_return environment.skip_if(
-        statement.if_exists && other_tables.error().code == ErrorCode::kUndefinedTable,
-        std::unexpected(other_tables.error()));
+        statement.if_exists && report.error().code == ErrorCode::kUndefinedTable,
+        std::unexpected(report.error()));
   }
-  for (const QualifiedName& name : *other_tables) {
+  for (const QualifiedName& name : report->other_tables) {
     environment.notices.push_back(
         {.message = fmt::format("also purged the history of table \"{}\", which has held rows of "
                                 "\"{}\"",
                                 name.name, statement.name)});
   }
-  // The commit records the purge in fenceline.history, and gives fenceline.min_lsn a position.
-  Transaction& transaction = environment.get_transaction();
-  transaction.get_recorder().set_statement_command("PURGE HISTORY");
-  if (find_table(context, statement.name) != nullptr) {
-    CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_owned_table(statement.name));
-    TableEditor(transaction, *table).finish();
-    co_return Status();
+  for (const QualifiedName& name : report->renamed_tables) {
+    environment.notices.push_back(
+        {.message =
+             fmt::format("table \"{}\" had the name \"{}\", and keeps its rows and its history",
+                         name.name, statement.name)});
   }
-  CO_ASSIGN_OR_RETURN(const SystemDefinition system, co_await lock_system_definition(transaction));
-  co_return co_await store_system_definition(transaction, system);
+  co_return Status();
 }
 
 }  // namespace fenceline::ddl

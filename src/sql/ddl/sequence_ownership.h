@@ -32,11 +32,6 @@ Task<Status> drop_unused_sequences(Environment& environment, TableEditor& table,
 Task<Status> rename_sequence_in_defaults(Environment& environment, const QualifiedName& old_name,
                                          const QualifiedName& new_name);
 
-/// Follows `TableEditor::restore_table` from `past`, a table of `past_snapshot`. `table` exists. It
-/// keeps its former sequences that still exist, and gets a copy of each other one.
-Task<Status> restore_owned_sequences(Environment& environment, TableEditor& table,
-                                     const TableState& past, const CatalogSnapshot& past_snapshot);
-
 /// An owned sequence has the owner of its table.
 Task<Status> set_owner_with_sequences(Environment& environment, TableEditor& relation,
                                       UserId owner);

@@ -1,165 +1,360 @@
+#include "sql/ddl/sequence_restore.h"
+
 #include "catalog/catalog.h"
 #include "common/cryptography.h"
-#include "history/history_reader.h"
-#include "history/history_service.h"
-#include "log/history_format.pb.h"
-#include "log/log_format.h"
+#include "sql/ddl/sequence_history.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/privileges.h"
 #include "sql/query/sequence_access.h"
-#include "sql/query/sequence_counters.h"
 #include "sql/query/table_locking.h"
 
 namespace fenceline::ddl {
 namespace {
 
-/// Returns today's definition of the sequence `past`, or the one that it had when it was dropped.
-Task<Result<SequenceDefinition>> load_last_definition(const StatementContext& context,
-                                                      const TableEntry& past, Lsn past_lsn) {
-  const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
-  Result<TableChange> last = TableChange{past.id};
-  if (const TableEntry* current = snapshot->find_table(past.id)) {
-    last->new_entry = *current;
-  } else {
-    CommitScan scan{past_lsn.get_next()};
-    scan.visit_commit = [&](const proto::HistoryCommit& commit) {
-      const auto drop = std::ranges::find_if(commit.undo_changes(), [&](const auto& change) {
-        return change.table_id() == past.id.value && !change.has_base_version();
-      });
-      if (drop != commit.undo_changes().end()) last = decode_change(*drop);
-      return drop == commit.undo_changes().end();
-    };
-    CO_RETURN_IF_ERROR(co_await context.history->scan_commits(scan, *context.interruption));
-  }
-  CO_ASSIGN_OR_RETURN(const TableChange change, std::move(last));
-  const TableEntry entry = change.new_entry.value_or(past);
-  CO_ASSIGN_OR_RETURN(const auto version,
-                      co_await context.catalog->load_table(entry, context.interruption.get()));
-  co_return version->definition->sequence.value();
+const SequenceDefinition& get_sequence(const TableState& relation) {
+  return relation.version->definition->sequence.value();
 }
 
-/// Returns the value of `sequence` that follows both its own counter and that of `last`, which
-/// RESTART may have replaced. It exceeds the limit of an exhausted sequence.
-Task<Result<std::int64_t>> find_unused_value(const StatementContext& context,
-                                             const SequenceDefinition& sequence,
-                                             const SequenceDefinition& last,
-                                             std::string_view name) {
-  CO_ASSIGN_OR_RETURN(const SequencePosition past_position,
-                      co_await read_counter(context, sequence));
-  CO_ASSIGN_OR_RETURN(const SequencePosition last_position, co_await read_counter(context, last));
-  const auto get_next_value = [&](SequencePosition position) {
-    return Int128{position.value} + (position.is_called ? sequence.increment : 0);
-  };
-  const auto [lower, upper] =
-      std::minmax({get_next_value(past_position), get_next_value(last_position)});
-  const Int128 value = sequence.increment > 0 ? upper : lower;
-  if (value == static_cast<std::int64_t>(value)) co_return static_cast<std::int64_t>(value);
-  co_return make_error(ErrorCode::kSequenceLimitExceeded,
-                       "cannot copy sequence \"{}\": it has reached the limit of bigint", name);
+/// Equal for a sequence and the copies that restores have made of it.
+TableId get_original_id(const TableState& relation) {
+  const TableId original_id = get_sequence(relation).original_id;
+  return original_id != TableId() ? original_id : relation.entry.id;
 }
 
-/// Gives `table` a sequence that continues after every value that `past` has returned, also since
-/// its position. It has its own counter, so that setval() on a clone cannot rewind the source.
-Task<Result<QualifiedName>> copy_sequence(Environment& environment, TableEditor& table,
-                                          const TableState& past, Lsn past_lsn,
-                                          bool prefers_former_name) {
-  SequenceDefinition sequence = past.version->definition->sequence.value();
-  QualifiedName name{table.get_name().schema, past.entry.name.name};
-  if (prefers_former_name) {
-    CO_ASSIGN_OR_RETURN(prefers_former_name, co_await lock_unused_name(environment.context, name));
+/// Returns the column of `table` that stands for `column` of another version, or null. Column IDs
+/// have a meaning only within one table.
+const ColumnDefinition* find_counterpart(const TableDefinition& table,
+                                         const ColumnDefinition& column, bool is_same_table) {
+  auto other = std::ranges::find(table.columns, column.id, &ColumnDefinition::id);
+  if (!is_same_table || other == table.columns.end())
+    other = std::ranges::find(table.columns, column.name, &ColumnDefinition::name);
+  return other == table.columns.end() ? nullptr : &*other;
+}
+
+/// Returns the sequences in the default of `column`, which may be null. They are those of today
+/// unless there is a `past_snapshot`.
+std::vector<TableEntry> list_default_sequences(const StatementContext& context,
+                                               const ColumnDefinition* column,
+                                               const CatalogSnapshot* past_snapshot = nullptr) {
+  std::vector<TableEntry> entries;
+  if (column == nullptr) return entries;
+  for (const std::string& text : list_sequence_names(column->default_expression)) {
+    const TableName name = parse_relation_name(text).value_or(TableName());
+    const TableEntry* entry = past_snapshot != nullptr
+                                  ? past_snapshot->find_relation({name.schema, name.name})
+                                  : find_relation(context, name);
+    if (entry != nullptr) entries.push_back(*entry);
   }
-  if (!prefers_former_name) {
-    const std::string& column = table.get_definition().get_column(sequence.owning_column).name;
-    CO_ASSIGN_OR_RETURN(name.name, co_await table.reserve_name("", column, "seq"));
+  return entries;
+}
+
+/// Gives `sequence` a counter of its own, so that a rollback returns to the former one.
+Status restart_counter(SequenceDefinition& sequence, Int128 value, std::string_view name) {
+  if (value != static_cast<std::int64_t>(value)) {
+    return make_error(ErrorCode::kSequenceLimitExceeded,
+                      "cannot restore sequence \"{}\": it has reached the limit of bigint", name);
   }
-  CO_ASSIGN_OR_RETURN(const SequenceDefinition last,
-                      co_await load_last_definition(environment.context, past.entry, past_lsn));
-  CO_ASSIGN_OR_RETURN(
-      sequence.first_value,
-      co_await find_unused_value(environment.context, sequence, last, past.entry.name.name));
+  sequence.first_value = static_cast<std::int64_t>(value);
   sequence.counter_id = generate_random_bytes(sequence.counter_id.size());
-  sequence.owning_table = table.get_id();
-  TableEditor editor(environment.get_transaction(), name, table.get_definition().owner);
-  for (const ColumnDefinition& column : past.version->definition->columns)
-    CO_RETURN_IF_ERROR(editor.add_column(column));
-  editor.edit_definition().sequence = std::move(sequence);
-  CO_ASSIGN_OR_RETURN(const TableState relation, co_await finish_relation(environment, editor));
-  table.edit_definition().owned_sequences.push_back(relation.entry.id);
-  co_return name;
+  return {};
 }
 
-/// Advances `current` if a RESTART has put it before the counter of `past`, whose values the
-/// restored rows have.
-Task<Status> undo_restart(Environment& environment, const SequenceDefinition& past,
-                          const TableState& current) {
-  TableEditor editor(environment.get_transaction(), current);
-  SequenceDefinition& sequence = editor.edit_definition().sequence.value();
-  if (sequence.counter_id == past.counter_id) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto past_position, co_await read_position(environment.context, past));
-  CO_ASSIGN_OR_RETURN(const auto position, co_await read_position(environment.context, sequence));
-  const Int128 distance = Int128{past_position.value} - position.value;
-  if (sequence.increment > 0 ? distance < 0 : distance > 0) co_return Status();
+/// Returns nothing if `relation` is past the values of `sources`, or is no sequence that the user
+/// could advance with nextval().
+Task<Result<std::optional<Int128>>> find_restart_value(const StatementContext& context,
+                                                       const SequenceHistory& history,
+                                                       const TableDefinition& relation,
+                                                       std::span<const TableEntry> sources) {
+  const std::uint8_t privileges = get_privileges(*context.authorization, relation);
+  if (!relation.sequence || (relation.sequence->owning_table == TableId() &&
+                             (privileges & (kUsagePrivilege | kUpdatePrivilege)) == 0)) {
+    co_return std::nullopt;
+  }
+  const SequenceDefinition& sequence = *relation.sequence;
+  CO_ASSIGN_OR_RETURN(const auto value,
+                      co_await history.find_unused_value(context, sequence, sources));
+  if (!value) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await read_position(context, sequence));
+  if (precedes_value(sequence, get_next_value(sequence, position), *value)) co_return value;
+  co_return std::nullopt;
+}
+
+/// Advances today's sequence `id` past the values that it and `sources` have returned.
+Task<Status> skip_used_values(Environment& environment, const SequenceHistory& history, TableId id,
+                              std::vector<TableEntry> sources) {
+  StatementContext& context = environment.context;
+  const TableEntry* entry = find_table_by_id(context, id);
+  if (entry == nullptr) co_return Status();
+  sources.push_back(*entry);
+  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, sources.back()));
+  // Other tables can use the sequence, so only a change takes its lock.
+  CO_ASSIGN_OR_RETURN(auto value,
+                      co_await find_restart_value(context, history, *version->definition, sources));
+  if (!value) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(context, id));
+  if (!relation) co_return Status();
+  TableEditor editor(environment.get_transaction(), *relation);
   CO_ASSIGN_OR_RETURN(
-      sequence.first_value,
-      co_await find_unused_value(environment.context, sequence, past, current.entry.name.name));
-  sequence.counter_id = generate_random_bytes(sequence.counter_id.size());
+      value, co_await find_restart_value(context, history, editor.get_definition(), sources));
+  if (!value) co_return Status();
+  CO_RETURN_IF_ERROR(
+      restart_counter(editor.edit_definition().sequence.value(), *value, editor.get_name().name));
   editor.finish();
   co_return Status();
 }
 
-/// Returns today's name of the sequence that had `name` in `past_snapshot`, or else `name`.
-std::string find_current_name(const StatementContext& context, const CatalogSnapshot& past_snapshot,
-                              const std::string& name) {
-  const TableName parsed = parse_relation_name(name).value_or(TableName());
-  const TableEntry* entry = past_snapshot.find_relation({parsed.schema, parsed.name});
-  if (entry != nullptr) entry = find_table_by_id(context, entry->id);
-  return entry != nullptr ? quote_qualified_name(entry->name) : name;
-}
+class SequenceRestore {
+ public:
+  SequenceRestore(Environment& environment, TableEditor& table, const TableDefinition& replaced,
+                  const TableState& past, const CatalogSnapshot& past_snapshot)
+      : environment_(environment),
+        context_(environment.context),
+        table_(table),
+        replaced_(replaced),
+        past_(past),
+        past_snapshot_(past_snapshot),
+        is_same_table_(table.get_id() == past.entry.id) {}
+
+  Task<Status> restore_sequences() {
+    CO_ASSIGN_OR_RETURN(unassigned_, co_await lock_owned_sequences(environment_, table_));
+    CO_ASSIGN_OR_RETURN(const std::vector<PastSequence> sequences, co_await load_past_sequences());
+    std::vector<TableEntry> entries;
+    for (const TableState& relation : unassigned_) entries.push_back(relation.entry);
+    for (const PastSequence& sequence : sequences) {
+      std::ranges::copy(list_sources(sequence), std::back_inserter(entries));
+      // No other sequence may take one that still exists.
+      std::erase_if(unassigned_, [&](const TableState& relation) {
+        return relation.entry.id == sequence.relation.entry.id;
+      });
+    }
+    CO_ASSIGN_OR_RETURN(const SequenceHistory history,
+                        co_await SequenceHistory::load_changes(context_, past_snapshot_, entries));
+    std::map<std::string, std::string> new_names;
+    for (const PastSequence& sequence : sequences) {
+      CO_ASSIGN_OR_RETURN(const QualifiedName name, co_await restore_sequence(sequence, history));
+      new_names[quote_qualified_name(sequence.relation.entry.name)] = quote_qualified_name(name);
+    }
+    for (ColumnDefinition& column : table_.edit_definition().columns) {
+      column.default_expression =
+          replace_sequence_names(column.default_expression, [&](const std::string& name) {
+            return new_names.contains(name) ? new_names.at(name) : name;
+          });
+    }
+    co_return co_await drop_unused_sequences(environment_, table_, false,
+                                             reassign_other_sequences());
+  }
+
+ private:
+  struct PastSequence {
+    TableState relation;
+    /// The one that owned it, or else the first whose default named it.
+    const ColumnDefinition* column = nullptr;
+    bool is_owned = false;
+  };
+
+  Task<Result<std::vector<PastSequence>>> load_past_sequences() const {
+    const TableDefinition& definition = *past_.version->definition;
+    std::map<TableId, const ColumnDefinition*> columns;
+    for (const ColumnDefinition& column : definition.columns) {
+      for (const TableEntry& entry : list_default_sequences(context_, &column, &past_snapshot_))
+        columns.emplace(entry.id, &column);
+    }
+    for (const TableId id : definition.owned_sequences) columns.emplace(id, nullptr);
+    std::vector<PastSequence> sequences;
+    for (const auto& [id, column] : columns) {
+      const TableEntry* entry = past_snapshot_.find_table(id);
+      if (entry == nullptr) continue;
+      CO_ASSIGN_OR_RETURN(const auto version, co_await context_.catalog->load_table(
+                                                  *entry, context_.interruption.get()));
+      const std::optional<SequenceDefinition>& sequence = version->definition->sequence;
+      if (!sequence) continue;
+      const auto owner =
+          std::ranges::find(definition.columns, sequence->owning_column, &ColumnDefinition::id);
+      if (sequence->owning_table == past_.entry.id && owner != definition.columns.end()) {
+        sequences.push_back({{*entry, version}, &*owner, true});
+      } else if (column != nullptr) {
+        sequences.push_back({{*entry, version}, column, false});
+      }
+    }
+    co_return sequences;
+  }
+
+  /// Returns `sequence`, and those from which its column has taken values until the restore.
+  std::vector<TableEntry> list_sources(const PastSequence& sequence) const {
+    std::vector<TableEntry> sources = list_default_sequences(
+        context_, find_counterpart(replaced_, *sequence.column, is_same_table_));
+    sources.push_back(sequence.relation.entry);
+    return sources;
+  }
+
+  /// Returns the name of the sequence that stands for `sequence` from now on.
+  Task<Result<QualifiedName>> restore_sequence(const PastSequence& sequence,
+                                               const SequenceHistory& history) {
+    CO_ASSIGN_OR_RETURN(const auto successor, co_await lock_successor(sequence));
+    if (!successor) co_return co_await copy_sequence(sequence, history);
+    if (sequence.is_owned && get_sequence(*successor).owning_table == table_.get_id())
+      adopt_sequence(*successor, sequence);
+    const std::vector<TableEntry> sources{sequence.relation.entry};
+    CO_RETURN_IF_ERROR(
+        co_await skip_used_values(environment_, history, successor->entry.id, sources));
+    co_return successor->entry.name;
+  }
+
+  /// Returns nothing if the table needs a copy. The lock keeps the name until the commit.
+  Task<Result<std::optional<TableState>>> lock_successor(const PastSequence& sequence) {
+    // After OWNED BY NONE, a copy would repeat the values that other tables still take.
+    if (is_same_table_ || !sequence.is_owned ||
+        std::ranges::contains(replaced_.owned_sequences, sequence.relation.entry.id)) {
+      CO_ASSIGN_OR_RETURN(auto same, co_await lock_relation_by_id(
+                                         context_, sequence.relation.entry.id, kRowChangeLock));
+      if (same) co_return same;
+    }
+    if (auto owned = take_owned_successor(sequence)) co_return owned;
+    if (sequence.is_owned) co_return std::nullopt;
+    // The tables that shared a dropped sequence share its copy.
+    const TableId original_id = get_original_id(sequence.relation);
+    const RelationFilter is_copy = [&](const TableDefinition& relation) {
+      return relation.sequence && relation.sequence->original_id == original_id;
+    };
+    CO_ASSIGN_OR_RETURN(std::set<TableId> candidates, co_await find_relations(context_, is_copy));
+    // The column may have got a new sequence in its place.
+    if (const auto sources = list_sources(sequence); sources.size() == 2)
+      candidates = {sources.front().id};
+    if (candidates.empty()) co_return std::nullopt;
+    co_return co_await lock_relation_by_id(context_, *candidates.begin(), kRowChangeLock);
+  }
+
+  std::optional<TableState> take_owned_successor(const PastSequence& sequence) {
+    auto successor =
+        std::ranges::find(unassigned_, get_original_id(sequence.relation), get_original_id);
+    const ColumnDefinition* column = find_counterpart(replaced_, *sequence.column, is_same_table_);
+    if (successor == unassigned_.end() && column != nullptr && sequence.is_owned) {
+      successor = std::ranges::find(unassigned_, column->id, [](const TableState& relation) {
+        return get_sequence(relation).owning_column;
+      });
+    }
+    if (successor == unassigned_.end()) return std::nullopt;
+    TableState relation = std::move(*successor);
+    unassigned_.erase(successor);
+    return relation;
+  }
+
+  /// Gives `successor`, which the table owns and has locked, the role of `sequence`.
+  void adopt_sequence(const TableState& successor, const PastSequence& sequence) {
+    const SequenceDefinition& former = get_sequence(sequence.relation);
+    TableEditor editor(environment_.get_transaction(), successor);
+    SequenceDefinition& adopted = editor.edit_definition().sequence.value();
+    adopted.owning_column = former.owning_column;
+    adopted.is_identity = former.is_identity;
+    if (successor.entry.id != sequence.relation.entry.id &&
+        describe_type(adopted.type).size < describe_type(former.type).size) {
+      adopted.type = former.type;
+      adopted.minimum = std::min(adopted.minimum, former.minimum);
+      adopted.maximum = std::max(adopted.maximum, former.maximum);
+    }
+    if (adopted != get_sequence(successor)) editor.finish();
+  }
+
+  /// The copy has its own counter, so that setval() on a clone cannot rewind the source.
+  Task<Result<QualifiedName>> copy_sequence(const PastSequence& sequence,
+                                            const SequenceHistory& history) {
+    const auto& [entry, version] = sequence.relation;
+    QualifiedName name{table_.get_name().schema, entry.name.name};
+    bool keeps_name = !sequence.is_owned || table_.get_name() == past_.entry.name;
+    if (keeps_name) {
+      CO_ASSIGN_OR_RETURN(keeps_name, co_await lock_unused_name(context_, name));
+    }
+    if (!keeps_name) {
+      CO_ASSIGN_OR_RETURN(name.name,
+                          co_await table_.reserve_name("", sequence.column->name, "seq"));
+    }
+    SequenceDefinition copy = get_sequence(sequence.relation);
+    CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await read_counter(context_, copy));
+    const std::vector<TableEntry> sources = list_sources(sequence);
+    CO_ASSIGN_OR_RETURN(const auto unused_value,
+                        co_await history.find_unused_value(context_, copy, sources));
+    Int128 value = get_next_value(copy, position);
+    if (unused_value && precedes_value(copy, value, *unused_value)) value = *unused_value;
+    CO_RETURN_IF_ERROR(restart_counter(copy, value, entry.name.name));
+    copy.original_id = get_original_id(sequence.relation);
+    copy.owning_table = sequence.is_owned ? table_.get_id() : TableId();
+    copy.owning_column = sequence.is_owned ? copy.owning_column : ColumnId();
+    copy.is_identity &= sequence.is_owned;
+    TableEditor editor(environment_.get_transaction(), name, table_.get_definition().owner);
+    for (const ColumnDefinition& column : version->definition->columns)
+      CO_RETURN_IF_ERROR(editor.add_column(column));
+    editor.edit_definition().sequence = std::move(copy);
+    CO_ASSIGN_OR_RETURN(const TableState relation, co_await finish_relation(environment_, editor));
+    if (sequence.is_owned) table_.edit_definition().owned_sequences.push_back(relation.entry.id);
+    co_return name;
+  }
+
+  /// Lets each of `unassigned_` follow its column. Returns those that have none.
+  std::set<TableId> reassign_other_sequences() {
+    std::set<TableId> unused_sequences;
+    for (const TableState& relation : unassigned_) {
+      const ColumnId id = get_sequence(relation).owning_column;
+      const auto owner = std::ranges::find(replaced_.columns, id, &ColumnDefinition::id);
+      const ColumnDefinition* column =
+          owner == replaced_.columns.end()
+              ? nullptr
+              : find_counterpart(table_.get_definition(), *owner, is_same_table_);
+      if (column == nullptr) {
+        unused_sequences.insert(relation.entry.id);
+      } else if (column->id != id) {
+        TableEditor editor(environment_.get_transaction(), relation);
+        editor.edit_definition().sequence.value().owning_column = column->id;
+        editor.finish();
+      }
+    }
+    return unused_sequences;
+  }
+
+  Environment& environment_;
+  StatementContext& context_;
+  TableEditor& table_;
+  const TableDefinition& replaced_;
+  const TableState& past_;
+  const CatalogSnapshot& past_snapshot_;
+  const bool is_same_table_;
+  /// The sequences that the table owns, and that stand for no former one yet.
+  std::vector<TableState> unassigned_;
+};
 
 }  // namespace
 
-Task<Status> restore_owned_sequences(Environment& environment, TableEditor& table,
-                                     const TableState& past, const CatalogSnapshot& past_snapshot) {
-  CO_ASSIGN_OR_RETURN(const auto owned, co_await lock_owned_sequences(environment, table));
-  std::map<std::string, std::string> copy_names;
-  std::set<TableId> replaced_sequences;
-  for (const TableId id : past.version->definition->owned_sequences) {
-    const TableEntry* entry = past_snapshot.find_table(id);
-    if (entry == nullptr) continue;
-    TableState relation{*entry};
-    CO_ASSIGN_OR_RETURN(relation.version, co_await environment.context.catalog->load_table(
-                                              *entry, environment.context.interruption.get()));
-    const SequenceDefinition& sequence = relation.version->definition->sequence.value();
-    if (sequence.owning_table != past.entry.id) continue;
-    const auto current =
-        std::ranges::find(owned, id, [](const auto& state) { return state.entry.id; });
-    if (current != owned.end()) {
-      CO_RETURN_IF_ERROR(co_await undo_restart(environment, sequence, *current));
-      continue;
-    }
-    // After OWNED BY NONE, a copy would repeat the values that other tables still take.
-    if (table.get_id() == past.entry.id && find_table_by_id(environment.context, id) != nullptr)
-      continue;
-    CO_ASSIGN_OR_RETURN(
-        const QualifiedName name,
-        co_await copy_sequence(environment, table, relation, past_snapshot.get_lsn(),
-                               table.get_name() == past.entry.name));
-    copy_names[quote_qualified_name(entry->name)] = quote_qualified_name(name);
-    for (const TableState& other : owned) {
-      if (other.version->definition->sequence.value().owning_column == sequence.owning_column)
-        replaced_sequences.insert(other.entry.id);
+Task<Status> restore_table_sequences(Environment& environment, TableEditor& table,
+                                     const TableDefinition& replaced, const TableState& past,
+                                     const CatalogSnapshot& past_snapshot) {
+  SequenceRestore restore(environment, table, replaced, past, past_snapshot);
+  co_return co_await restore.restore_sequences();
+}
+
+Task<Status> restore_partition_sequences(Environment& environment, const TableEditor& table,
+                                         const TableState& past,
+                                         const CatalogSnapshot& past_snapshot) {
+  const StatementContext& context = environment.context;
+  std::map<TableId, std::vector<TableEntry>> sources;
+  std::vector<TableEntry> entries;
+  for (const ColumnDefinition& column : table.get_definition().columns) {
+    const ColumnDefinition* past_column =
+        find_counterpart(*past.version->definition, column, table.get_id() == past.entry.id);
+    const auto past_entries = list_default_sequences(context, past_column, &past_snapshot);
+    for (const TableEntry& entry : list_default_sequences(context, &column)) {
+      entries.push_back(entry);
+      std::ranges::copy(past_entries, std::back_inserter(entries));
+      // A default can name several sequences, of which none stands for another.
+      const bool is_kept = std::ranges::contains(past_entries, entry.id, &TableEntry::id);
+      std::vector<TableEntry>& replaced_entries = sources[entry.id];
+      if (!is_kept) std::ranges::copy(past_entries, std::back_inserter(replaced_entries));
     }
   }
-  const auto rename = [&](const std::string& name) {
-    return copy_names.contains(name) ? copy_names.at(name)
-                                     : find_current_name(environment.context, past_snapshot, name);
-  };
-  for (ColumnDefinition& column : table.edit_definition().columns) {
-    if (!column.default_expression.empty())
-      column.default_expression = replace_sequence_names(column.default_expression, rename);
-  }
-  co_return co_await drop_unused_sequences(environment, table, false,
-                                           std::move(replaced_sequences));
+  CO_ASSIGN_OR_RETURN(const SequenceHistory history,
+                      co_await SequenceHistory::load_changes(context, past_snapshot, entries));
+  for (const auto& [id, replaced_entries] : sources)
+    CO_RETURN_IF_ERROR(co_await skip_used_values(environment, history, id, replaced_entries));
+  co_return Status();
 }
 
 }  // namespace fenceline::ddl

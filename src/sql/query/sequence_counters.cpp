@@ -67,7 +67,13 @@ Result<SequenceRange> compute_next_range(const SequenceDefinition& sequence, std
 Task<Result<SequencePosition>> read_counter(const StatementContext& context,
                                             const SequenceDefinition& sequence) {
   const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
-  const TableEntry* entry = snapshot->find_relation(kCounterTableName);
+  co_return co_await read_counter(context, sequence, *snapshot);
+}
+
+Task<Result<SequencePosition>> read_counter(const StatementContext& context,
+                                            const SequenceDefinition& sequence,
+                                            const CatalogSnapshot& snapshot) {
+  const TableEntry* entry = snapshot.find_relation(kCounterTableName);
   if (entry == nullptr) co_return SequencePosition{sequence.first_value};
   const Interruption* interruption = context.interruption.get();
   CO_ASSIGN_OR_RETURN(const auto table, co_await context.catalog->load_table(*entry, interruption));

@@ -10,6 +10,7 @@
 /// The stored positions of all sequences, in a table that no statement can name or lock.
 namespace fenceline {
 
+class CatalogSnapshot;
 class Transaction;
 struct StatementContext;
 
@@ -36,6 +37,9 @@ struct SequenceRange {
 /// Reads the server's newest snapshot at every isolation level.
 Task<Result<SequencePosition>> read_counter(const StatementContext& context,
                                             const SequenceDefinition& sequence);
+Task<Result<SequencePosition>> read_counter(const StatementContext& context,
+                                            const SequenceDefinition& sequence,
+                                            const CatalogSnapshot& snapshot);
 
 struct LockedCounter {
   SequencePosition position;

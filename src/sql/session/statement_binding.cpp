@@ -128,6 +128,18 @@ Task<Result<CommandResult>> execute_set_config(SessionState& session,
   co_return CommandResult{"SELECT 1", make_text_rows({values})};
 }
 
+/// A purge cannot be undone, so no later error may say that it has failed. The empty commit gives
+/// fenceline.min_lsn a position.
+Task<Status> finish_purge(SessionState& session, Interruption& interruption) {
+  interruption.is_canceled = false;
+  interruption.deadline = kNoDeadline;
+  const Status status = co_await session.commit_transaction();
+  if (status) co_return status;
+  co_return make_error(ErrorCode::kCommitOutcomeUnknown,
+                       "the purge has been logged, but is not confirmed: {}; repeat it",
+                       status.error().message);
+}
+
 Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statement& statement) {
   const std::string_view tag = ddl::get_command_tag(statement);
   CO_RETURN_IF_ERROR(session.transaction.check_writable(tag));
@@ -150,6 +162,12 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   if (context.latest_snapshot) context.snapshot = std::exchange(context.latest_snapshot, nullptr);
   ddl::Environment environment{std::move(context), session.planner, session.notices};
   environment.is_in_block = is_in_block;
+  if (const auto* purge = std::get_if<ddl::PurgeHistory>(&statement)) {
+    CO_RETURN_IF_ERROR(co_await ddl::execute(environment, *purge));
+    writer.reset();
+    CO_RETURN_IF_ERROR(co_await finish_purge(session, *environment.context.interruption));
+    co_return CommandResult{std::string(tag)};
+  }
   Status status = co_await ddl::execute_statement(environment, statement);
   CO_RETURN_IF_ERROR(co_await session.transaction.finish_write(std::move(status)));
   if (const auto& index = environment.unfinished_index) {

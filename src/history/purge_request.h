@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "schema/table_definition.h"
+
+namespace fenceline {
+
+/// Decides between the cancellation of a purge and its first record in the log. Thread-safe.
+class PurgeCancellation {
+ public:
+  /// Returns false if it is too late.
+  bool try_cancel() { return try_enter(Phase::kCanceled); }
+  /// Returns false if the purge is canceled.
+  bool try_begin_commit() { return try_enter(Phase::kCommitting); }
+  bool is_canceled() const { return phase_ == Phase::kCanceled; }
+
+ private:
+  enum class Phase : std::uint8_t { kPlanning, kCanceled, kCommitting };
+
+  bool try_enter(Phase phase) {
+    Phase expected = Phase::kPlanning;
+    return phase_.compare_exchange_strong(expected, phase);
+  }
+
+  std::atomic<Phase> phase_ = Phase::kPlanning;
+};
+
+struct PurgeRequest {
+  /// The candidates, in the order of search_path.
+  std::vector<QualifiedName> names;
+  /// Optional. Returns the `CommitProposal::description` that logs the purge of one of `names`.
+  /// Called on another thread.
+  std::function<std::string(const QualifiedName&)> describe_purge;
+  std::shared_ptr<PurgeCancellation> cancellation = std::make_shared<PurgeCancellation>();
+};
+
+struct PurgeReport {
+  QualifiedName name;
+  /// The other existing tables whose former versions end.
+  std::vector<QualifiedName> other_tables;
+  /// The existing tables that had `name`, and keep their former versions.
+  std::vector<QualifiedName> renamed_tables;
+};
+
+}  // namespace fenceline

@@ -1,0 +1,232 @@
+#include "history/purge_scope.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "history/row_lineage.h"
+#include "history/table_groups.h"
+
+namespace fenceline {
+namespace {
+
+constexpr std::string_view kPartitionDrop = "DROP PARTITION";
+
+/// Release 3 recorded only which tables have received objects.
+bool has_row_transfers(const proto::HistoryCommit& commit) {
+  return commit.description().format_version() != 0;
+}
+
+/// The tables that have had one name.
+struct NameUses {
+  QualifiedName name;
+  std::set<TableId> named_tables;
+  std::set<TableId> renamed_tables;
+  /// Their drop is no longer in the history.
+  std::set<TableId> expired_tables;
+  /// The last table that has dropped a partition of that name.
+  std::string parent_name;
+};
+
+class ScopeSearch {
+ public:
+  explicit ScopeSearch(const HistoryReader& reader)
+      : reader_(reader), state_(reader.get_state()), snapshot_(reader.get_snapshot()) {}
+
+  Task<Result<PurgeScope>> find_scope(const std::vector<QualifiedName>& names, bool has_transfers,
+                                      const std::set<TableId>& extra_tables) {
+    add_current_names(names);
+    add_released_links();
+    CommitScan scan;
+    scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+      add_former_names(commit);
+      add_links(commit);
+      return true;
+    };
+    CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
+    CO_ASSIGN_OR_RETURN(const NameUses uses, select_name());
+    PurgeScope scope{uses.name, uses.named_tables};
+    for (const TableId id : uses.renamed_tables)
+      scope.renamed_tables.push_back(snapshot_.find_table(id)->name);
+    std::set<TableId> holders = uses.named_tables;
+    holders.insert(uses.expired_tables.begin(), uses.expired_tables.end());
+    CO_ASSIGN_OR_RETURN(const auto end_lsns, co_await find_holders(holders));
+    for (const auto& [id, end_lsn] : end_lsns) {
+      holders.insert(id);
+      // An interrupted purge may have left garbage of a dropped table, which has nothing to lose.
+      if (end_lsn > state_.get_purge_lsn(id) || snapshot_.find_table(id) == nullptr)
+        scope.holding_tables.insert(id);
+    }
+    scope.earlier_tables = coarse_links_.list_members(holders);
+    scope.earlier_tables.insert(extra_tables.begin(), extra_tables.end());
+    if (!has_transfers) {
+      for (const TableEntry* entry : snapshot_.list_tables())
+        scope.earlier_tables.insert(entry->id);
+    }
+    scope.connected_tables = links_.list_members(scope.earlier_tables);
+    scope.has_sharing_group = contains_any(scope.connected_tables, sharing_tables_);
+    co_return scope;
+  }
+
+ private:
+  /// As for any statement, the search ends at the first existing table.
+  void add_current_names(const std::vector<QualifiedName>& names) {
+    for (const QualifiedName& name : names) {
+      NameUses& uses = name_uses_.emplace_back(name);
+      const std::uint64_t name_hash = compute_name_hash(name.schema, name.name);
+      for (const TableLink& link : *state_.links) {
+        if (link.name_hash == name_hash) uses.expired_tables.insert(link.table);
+      }
+      const TableEntry* entry = snapshot_.find_relation(name);
+      if (entry == nullptr || entry->name != name) continue;
+      uses.named_tables.insert(entry->id);
+      break;
+    }
+  }
+
+  NameUses* find_uses(std::string_view schema, std::string_view name) {
+    const auto uses = std::ranges::find_if(name_uses_, [&](const NameUses& candidate) {
+      return candidate.name.name == name && candidate.name.schema == schema;
+    });
+    return uses == name_uses_.end() ? nullptr : &*uses;
+  }
+
+  void add_former_name(TableId table, std::string_view schema, std::string_view name) {
+    NameUses* uses = find_uses(schema, name);
+    if (uses == nullptr || table == TableId()) return;
+    // A table can also be absent without a commit that drops it, after `fenceline reincarnate`.
+    const TableEntry* entry = snapshot_.find_table(table);
+    (entry == nullptr || entry->name == uses->name ? uses->named_tables : uses->renamed_tables)
+        .insert(table);
+  }
+
+  void add_former_names(const proto::HistoryCommit& commit) {
+    const proto::CommitDescription& description = commit.description();
+    for (const proto::TableChange& change : commit.undo_changes()) {
+      add_former_name(TableId{change.table_id()}, change.new_entry().schema(),
+                      change.new_entry().name());
+    }
+    for (const proto::DroppedTable& table : description.dropped_tables())
+      add_former_name(TableId{table.table_id()}, table.schema(), table.name());
+    for (const proto::TransactionDescription& transaction : description.transactions()) {
+      for (const proto::HistoryOperation& operation : transaction.operations()) {
+        add_former_name(TableId{operation.table_id()}, operation.schema(), operation.table_name());
+        if (operation.operation() == kPartitionDrop) add_partition_name(commit, operation);
+      }
+    }
+  }
+
+  void add_partition_name(const proto::HistoryCommit& commit,
+                          const proto::HistoryOperation& operation) {
+    NameUses* uses = find_uses(operation.schema(), operation.partition_name());
+    if (uses == nullptr) return;
+    uses->parent_name = operation.table_name();
+    if (has_row_transfers(commit)) return;
+    // The table of a DETACH, if the same transaction has dropped it.
+    for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
+      if (transfer.source_table_id() == operation.table_id() &&
+          !std::ranges::contains(commit.undo_changes(), transfer.target_table_id(),
+                                 &proto::TableChange::table_id)) {
+        uses->named_tables.insert(TableId{transfer.target_table_id()});
+      }
+    }
+  }
+
+  void add_released_links() {
+    for (const proto::SharingGroup& group : state_.index->sharing_groups()) {
+      links_.add_group(group);
+      for (const std::uint64_t id : group.table_ids()) sharing_tables_.insert(TableId{id});
+    }
+    for (const proto::SharingGroup& group : state_.index->transfer_groups())
+      links_.add_group(group);
+    for (const TableLink& link : *state_.links) {
+      if (link.connected_table != TableId()) links_.join_tables(link.table, link.connected_table);
+    }
+    coarse_links_ = links_;
+  }
+
+  void add_links(const proto::HistoryCommit& commit) {
+    for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
+      links_.add_transfer(transfer);
+      if (!has_row_transfers(commit)) coarse_links_.add_transfer(transfer);
+      if (transfer.has_source_lsn()) sharing_tables_.insert(TableId{transfer.source_table_id()});
+    }
+  }
+
+  /// The purge of one candidate would leave the value in the other, and that of both would end the
+  /// history of an unrelated table.
+  Result<NameUses> select_name() const {
+    const auto has_tables = [](const NameUses& uses) { return !uses.named_tables.empty(); };
+    const auto first = std::ranges::find_if(name_uses_, has_tables);
+    if (first != name_uses_.end()) {
+      const auto second = std::find_if(std::next(first), name_uses_.end(), has_tables);
+      if (second == name_uses_.end()) return *first;
+      return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                        "table name \"{}\" is ambiguous: it can mean a dropped table of schema "
+                        "\"{}\", or a table of schema \"{}\"; add the schema",
+                        first->name.name, first->name.schema, second->name.schema);
+    }
+    NameUses expired;
+    for (const NameUses& uses : name_uses_) {
+      if (!uses.parent_name.empty()) {
+        return make_error(ErrorCode::kWrongObjectType,
+                          "\"{}\" was a partition, whose history is that of table \"{}\"; purge "
+                          "the history of that table",
+                          uses.name.name, uses.parent_name);
+      }
+      if (expired.expired_tables.empty()) expired.name = uses.name;
+      expired.expired_tables.insert(uses.expired_tables.begin(), uses.expired_tables.end());
+    }
+    if (!expired.expired_tables.empty()) return expired;
+    return make_error(ErrorCode::kUndefinedTable,
+                      "relation \"{}\" does not exist, and has no history", expired.name.name);
+  }
+
+  /// Like `RowLineage::find_holders`.
+  Task<Result<std::map<TableId, Lsn>>> find_holders(const std::set<TableId>& tables) const {
+    const std::set<TableId> connected_tables = links_.list_members(tables);
+    std::map<TableId, Lsn> neighbors;
+    if (connected_tables == tables) co_return neighbors;
+    RowLineage lineage;
+    CommitScan scan;
+    scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+      const Lsn lsn{commit.lsn()};
+      for (const proto::RowTransfer& transfer : commit.description().row_transfers()) {
+        if (connected_tables.contains(TableId{transfer.target().table_id()}))
+          lineage.add_transfer(transfer, lsn);
+      }
+      if (has_row_transfers(commit)) return true;
+      for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
+        const TableId source{transfer.source_table_id()};
+        const TableId target{transfer.target_table_id()};
+        if (tables.contains(source)) neighbors[target] = lsn;
+        if (tables.contains(target)) neighbors[source] = lsn;
+      }
+      return true;
+    };
+    CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
+    std::map<TableId, Lsn> holders = lineage.find_holders(tables);
+    holders.merge(neighbors);
+    co_return holders;
+  }
+
+  const HistoryReader& reader_;
+  const HistoryState& state_;
+  const CatalogSnapshot& snapshot_;
+  std::vector<NameUses> name_uses_;
+  TableGroups links_;
+  /// The part of `links_` for which no commit names the partitions.
+  TableGroups coarse_links_;
+  std::set<TableId> sharing_tables_;
+};
+
+}  // namespace
+
+Task<Result<PurgeScope>> find_purge_scope(const HistoryReader& reader,
+                                          const std::vector<QualifiedName>& names,
+                                          bool has_transfers,
+                                          const std::set<TableId>& extra_tables) {
+  ScopeSearch search(reader);
+  co_return co_await search.find_scope(names, has_transfers, extra_tables);
+}
+
+}  // namespace fenceline

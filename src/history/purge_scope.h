@@ -1,0 +1,36 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "history/history_reader.h"
+
+namespace fenceline {
+
+/// The tables that can have the values of a purge, according to the records of the history.
+struct PurgeScope {
+  QualifiedName name;
+  /// The table that has `name`, and the dropped ones that had it within the history.
+  std::set<TableId> named_tables;
+  /// The other existing tables that had it. They are not purged for that reason.
+  std::vector<QualifiedName> renamed_tables;
+  /// The tables whose former versions can have rows that a named table has held.
+  std::set<TableId> holding_tables;
+  /// The tables that may have held such rows at a time of which the history has no details.
+  std::set<TableId> earlier_tables;
+  /// All of the above, and each table that can have a common object with one of them.
+  std::set<TableId> connected_tables;
+  /// Whether one of `connected_tables` is in a sharing group, or will be.
+  bool has_sharing_group = false;
+};
+
+/// `names` has the candidates in the order of search_path. Reads the history's segments, and no
+/// table. Without `has_transfers`, each table counts as an earlier one. So do `extra_tables`.
+/// Errors: kUndefinedTable; kObjectNotInPrerequisiteState if a dropped table's name precedes that
+/// of another table; kWrongObjectType for a dropped partition.
+Task<Result<PurgeScope>> find_purge_scope(const HistoryReader& reader,
+                                          const std::vector<QualifiedName>& names,
+                                          bool has_transfers,
+                                          const std::set<TableId>& extra_tables);
+
+}  // namespace fenceline

@@ -1,0 +1,100 @@
+#include "sql/ddl/sequence_history.h"
+
+#include <algorithm>
+
+#include "catalog/catalog.h"
+#include "history/history_reader.h"
+#include "history/history_service.h"
+#include "log/log_format.h"
+
+namespace fenceline::ddl {
+
+Int128 get_next_value(const SequenceDefinition& sequence, SequencePosition position) {
+  return Int128{position.value} + (position.is_called ? sequence.increment : 0);
+}
+
+bool precedes_value(const SequenceDefinition& sequence, Int128 left, Int128 right) {
+  return sequence.increment > 0 ? left < right : left > right;
+}
+
+Task<Result<SequenceHistory>> SequenceHistory::load_changes(const StatementContext& context,
+                                                            const CatalogSnapshot& past_snapshot,
+                                                            std::span<const TableEntry> sequences) {
+  SequenceHistory history(past_snapshot);
+  if (sequences.empty()) co_return history;
+  const auto is_relevant = [&](const proto::TableChange& change) {
+    return std::ranges::any_of(sequences, [&](const TableEntry& sequence) {
+      return sequence.id.value == change.table_id() ||
+             sequence.name.name == change.new_entry().name();
+    });
+  };
+  Status status;
+  CommitScan scan{past_snapshot.get_lsn().get_next()};
+  scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+    history.has_unrecorded_rewinds_ |= commit.description().format_version() == 0;
+    for (const proto::CounterRewind& rewind : commit.description().rewinds())
+      history.rewinds_.emplace(rewind.counter_id(),
+                               SequencePosition{rewind.value(), rewind.is_called()});
+    for (const proto::TableChange& change : commit.undo_changes()) {
+      if (!status || !change.has_new_entry() || !is_relevant(change)) continue;
+      status = decode_change(change).transform([&](const TableChange& decoded) {
+        history.replaced_entries_.push_back(decoded.new_entry.value());
+      });
+    }
+    return status.has_value();
+  };
+  CO_RETURN_IF_ERROR(co_await context.history->scan_commits(scan, *context.interruption));
+  CO_RETURN_IF_ERROR(status);
+  co_return history;
+}
+
+Task<Result<std::map<std::string, SequenceDefinition>>> SequenceHistory::load_counters(
+    const StatementContext& context, std::span<const TableEntry> sources) const {
+  const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
+  const std::shared_ptr<const HistoryState> state = context.catalog->get_history();
+  std::vector<TableEntry> entries;
+  for (const TableEntry& source : sources) {
+    if (const TableEntry* entry = snapshot->find_table(source.id)) entries.push_back(*entry);
+    for (const TableEntry& entry : replaced_entries_) {
+      const bool is_dropped_copy = entry.name == source.name && !snapshot->find_table(entry.id);
+      if ((entry.id == source.id || is_dropped_copy) &&
+          !state->is_purged(entry.id, past_snapshot_->get_lsn())) {
+        entries.push_back(entry);
+      }
+    }
+  }
+  std::map<std::string, SequenceDefinition> counters;
+  for (const TableEntry& entry : entries) {
+    CO_ASSIGN_OR_RETURN(const auto version,
+                        co_await context.catalog->load_table(entry, context.interruption.get()));
+    if (const auto& sequence = version->definition->sequence)
+      counters.emplace(sequence->counter_id, *sequence);
+  }
+  co_return counters;
+}
+
+Task<Result<std::optional<Int128>>> SequenceHistory::find_unused_value(
+    const StatementContext& context, const SequenceDefinition& target,
+    std::span<const TableEntry> sources) const {
+  CO_ASSIGN_OR_RETURN(const auto counters, co_await load_counters(context, sources));
+  std::vector<SequencePosition> positions;
+  for (const auto& [counter_id, sequence] : counters) {
+    if (counter_id != target.counter_id) {
+      CO_ASSIGN_OR_RETURN(positions.emplace_back(), co_await read_counter(context, sequence));
+    }
+    if (has_unrecorded_rewinds_) {
+      CO_ASSIGN_OR_RETURN(positions.emplace_back(),
+                          co_await read_counter(context, sequence, *past_snapshot_));
+    }
+    for (auto [rewind, end] = rewinds_.equal_range(counter_id); rewind != end; ++rewind)
+      positions.push_back(rewind->second);
+  }
+  std::optional<Int128> unused_value;
+  for (const SequencePosition position : positions) {
+    const Int128 value = get_next_value(target, position);
+    if (!unused_value || precedes_value(target, *unused_value, value)) unused_value = value;
+  }
+  co_return unused_value;
+}
+
+}  // namespace fenceline::ddl

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "catalog/catalog_snapshot.h"
+#include "sql/query/sequence_counters.h"
+#include "sql/query/statement_context.h"
+
+namespace fenceline::ddl {
+
+/// Finds the values that sequences have returned, although RESTART, setval() or DROP have discarded
+/// their positions since a former snapshot.
+class SequenceHistory {
+ public:
+  /// Reads the commits after `past_snapshot`, which must outlive the result, for `sequences`.
+  static Task<Result<SequenceHistory>> load_changes(const StatementContext& context,
+                                                    const CatalogSnapshot& past_snapshot,
+                                                    std::span<const TableEntry> sequences);
+
+  /// Returns the first value of `target` after all that `sources` have returned, and the dropped
+  /// sequences of their names. It ignores the present position of the counter of `target`, and
+  /// returns nothing if there is no other. The value can exceed the limit of `target`.
+  Task<Result<std::optional<Int128>>> find_unused_value(const StatementContext& context,
+                                                        const SequenceDefinition& target,
+                                                        std::span<const TableEntry> sources) const;
+
+ private:
+  explicit SequenceHistory(const CatalogSnapshot& past_snapshot) : past_snapshot_(&past_snapshot) {}
+
+  /// Returns a definition for each counter ID.
+  Task<Result<std::map<std::string, SequenceDefinition>>> load_counters(
+      const StatementContext& context, std::span<const TableEntry> sources) const;
+
+  const CatalogSnapshot* past_snapshot_;
+  std::vector<TableEntry> replaced_entries_;
+  /// By counter ID: the positions from which setval() has moved back.
+  std::multimap<std::string, SequencePosition> rewinds_;
+  /// Release 3 recorded none of those.
+  bool has_unrecorded_rewinds_ = false;
+};
+
+/// The value that `sequence` returns after `position`, unless that exceeds its limit.
+Int128 get_next_value(const SequenceDefinition& sequence, SequencePosition position);
+
+/// Whether `sequence` returns `left` before `right`.
+bool precedes_value(const SequenceDefinition& sequence, Int128 left, Int128 right);
+
+}  // namespace fenceline::ddl

@@ -1,0 +1,219 @@
+"""RESTORE installs no row whose values or constraints have changed their meaning, and repeats no
+value of a sequence."""
+
+import uuid
+
+import pytest
+from support.statements import expect_error
+
+CREATE_LINES = """
+CREATE TABLE lines (month int, id {}, amount numeric(10,2), flags smallint CHECK (flags << 15 <= 0))
+  PARTITION BY LIST (month);
+ALTER TABLE lines ADD PARTITION p1 FOR VALUES IN (1), ADD PARTITION p2 FOR VALUES IN (2);
+INSERT INTO lines (month, amount, flags) VALUES (1, 5, 1), (1, 6, 1), (2, 7, 0)"""
+SERIAL = "serial"
+IDENTITY = "int GENERATED ALWAYS AS IDENTITY"
+
+
+@pytest.fixture
+def writer(cluster):
+    schema = f"test_{uuid.uuid4().hex}"
+    with cluster.connect(options=f"-c search_path={schema}") as connection:
+        connection.execute(f"CREATE SCHEMA {schema}")
+        yield connection
+
+
+def fetch_value(connection, query):
+    return connection.execute(query).fetchone()[0]
+
+
+def commit(connection, script):
+    """Returns the clause that selects the commit."""
+    connection.execute(script)
+    return f"FOR SYSTEM_VERSION AS OF {fetch_value(connection, 'SELECT fenceline_commit_lsn()')}"
+
+
+def insert_ids(connection, row_count=3, table="lines"):
+    insert = f"INSERT INTO {table} (month) SELECT 2 FROM generate_series(1, {row_count})"
+    return {row[0] for row in connection.execute(f"{insert} RETURNING id")}
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER TABLE lines ALTER amount TYPE numeric(14,2) USING amount * 100",
+        "ALTER TABLE lines ALTER amount TYPE numeric(10,2) USING amount * 100",
+        "TRUNCATE lines; ALTER TABLE lines ALTER amount TYPE numeric(10,2) USING amount * 100",
+        "ALTER TABLE lines ALTER amount TYPE int;ALTER TABLE lines ALTER amount TYPE numeric(10,2)",
+        "ALTER TABLE lines ADD cents int;ALTER TABLE lines ALTER cents TYPE int USING amount * 100",
+        """ALTER TABLE lines ADD cents int GENERATED ALWAYS AS (amount * 100) STORED;
+        ALTER TABLE lines ALTER cents DROP EXPRESSION""",
+        """ALTER TABLE lines ADD copied numeric(10,2); UPDATE lines SET copied = amount;
+        ALTER TABLE lines DROP amount; ALTER TABLE lines RENAME copied TO amount""",
+        """DROP TABLE lines; RESTORE TABLE lines {past};
+        ALTER TABLE lines ALTER amount TYPE numeric(10,2) USING amount * 100""",
+    ],
+)
+def test_partition_from_before_a_rewrite_is_refused(writer, change):
+    past = commit(writer, CREATE_LINES.format("int"))
+    later = commit(writer, change.format(past=past))
+    with expect_error("42804"):
+        writer.execute(f"RESTORE TABLE lines PARTITION p1 {past}")
+    writer.execute(f"RESTORE TABLE lines PARTITION p1 {later}")
+    writer.execute(f"RESTORE TABLE lines {past}; RESTORE TABLE lines PARTITION p1 {past}")
+    assert fetch_value(writer, "SELECT sum(amount) FROM lines") == 18
+    if "cents" not in change:
+        # A counter of the rewrites would repeat its value here.
+        writer.execute("ALTER TABLE lines ALTER amount TYPE numeric(10,2) USING -amount")
+        with expect_error("42804"):
+            writer.execute(f"RESTORE TABLE lines PARTITION p1 {later}")
+
+
+def test_partition_is_restored_across_changes_that_keep_the_values(writer):
+    writer.execute(CREATE_LINES.format("int"))
+    past = commit(writer, "ALTER TABLE lines ALTER id TYPE bigint")
+    for change in (
+        "ALTER TABLE lines ALTER amount TYPE numeric(14,2)",
+        "VACUUM FULL lines",
+        f"DROP TABLE lines; {CREATE_LINES.format('bigint')}; TRUNCATE lines",
+    ):
+        writer.execute(change)
+        writer.execute(f"RESTORE TABLE lines PARTITION p1 {past}")
+        assert fetch_value(writer, "SELECT sum(amount) FROM lines WHERE month = 1") == 11
+
+
+def test_check_of_a_widened_column_is_validated(writer):
+    past = commit(writer, CREATE_LINES.format("int"))
+    writer.execute("TRUNCATE lines; ALTER TABLE lines ALTER flags TYPE int")
+    with expect_error("23514"):
+        writer.execute(f"RESTORE TABLE lines PARTITION p1 {past}")
+    writer.execute(f"RESTORE TABLE lines PARTITION p2 {past}")
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        "state status CHECK (state < 'paid')",
+        "state text CHECK (state::status < 'paid')",
+        "state status, is_open bool GENERATED ALWAYS AS (state < 'paid') STORED",
+    ],
+)
+def test_order_of_a_recreated_enum_is_validated(writer, columns):
+    past = commit(
+        writer,
+        f"""CREATE TYPE status AS ENUM ('draft', 'paid'); CREATE TABLE t ({columns});
+        INSERT INTO t (state) VALUES ('draft')""",
+    )
+    recreate = "DROP TYPE status; CREATE TYPE status AS ENUM"
+    writer.execute(f"DROP TABLE t; {recreate} ('paid', 'draft')")
+    for prefix in ("", "CREATE TABLE t (id int);"):
+        with expect_error("23514"):
+            writer.execute(f"{prefix} RESTORE TABLE t {past}")
+    writer.execute(f"{recreate} ('draft', 'sent', 'paid'); RESTORE TABLE t {past}")
+
+
+def test_generated_column_below_a_cascading_key_is_refused(writer):
+    past = commit(
+        writer,
+        """CREATE TABLE parent (id int PRIMARY KEY);
+        CREATE TABLE child (base int, parent_id int GENERATED ALWAYS AS (base + 1) STORED)""",
+    )
+    writer.execute(
+        """ALTER TABLE child ALTER parent_id DROP EXPRESSION;
+        ALTER TABLE child ADD FOREIGN KEY (parent_id) REFERENCES parent ON UPDATE CASCADE"""
+    )
+    with expect_error("42601"):
+        writer.execute(f"RESTORE TABLE child {past}")
+
+
+@pytest.mark.parametrize("id_type", [SERIAL, IDENTITY])
+@pytest.mark.parametrize(
+    "change",
+    [
+        "DROP TABLE lines; RESTORE TABLE lines {past}",
+        "DROP TABLE lines; RESTORE TABLE lines {past}; ALTER TABLE lines RENAME id TO number;"
+        "ALTER SEQUENCE lines_id_seq RENAME TO numbers; ALTER TABLE lines RENAME amount TO id",
+        "ALTER TABLE lines DROP id; RESTORE TABLE lines {past}",
+        "DROP TABLE lines; CREATE TABLE lines (id serial, month int)",
+    ],
+)
+def test_restore_keeps_the_present_sequence(writer, id_type, change):
+    past = commit(writer, CREATE_LINES.format(id_type))
+    writer.execute(change.format(past=past))
+    column = "number" if "number" in change else "id"
+    sequence = fetch_value(writer, f"SELECT pg_get_serial_sequence('lines', '{column}')")
+    writer.execute(f"GRANT USAGE ON SEQUENCE {sequence} TO PUBLIC")
+    describe = f"SELECT oid || relacl::text FROM pg_class WHERE oid = '{sequence}'::regclass"
+    description = fetch_value(writer, describe)
+    last_id = fetch_value(writer, f"SELECT max(nextval('{sequence}')) FROM generate_series(1, 99)")
+    writer.execute(f"RESTORE TABLE lines {past}")
+    assert min(insert_ids(writer)) > last_id
+    assert fetch_value(writer, "SELECT pg_get_serial_sequence('lines', 'id')") == sequence
+    assert fetch_value(writer, "SELECT pg_get_serial_sequence('lines', 'month')") is None
+    assert fetch_value(writer, describe) == description
+
+
+@pytest.mark.parametrize("partition", ["", "PARTITION p1"])
+@pytest.mark.parametrize(
+    "restart",
+    [
+        "TRUNCATE lines RESTART IDENTITY",
+        "TRUNCATE lines; SELECT setval('lines_id_seq', 1, false)",
+        f"DROP TABLE lines; {CREATE_LINES.format(SERIAL)}",
+    ],
+)
+def test_restore_skips_each_value_from_before_a_restart(writer, partition, restart):
+    past = commit(writer, CREATE_LINES.format(SERIAL))
+    last_id = 0
+    for row_count in (100, 500, 1):
+        last_id = max(last_id, *insert_ids(writer, row_count))
+        writer.execute(restart)
+    writer.execute(f"RESTORE TABLE lines {partition} {past}")
+    assert min(insert_ids(writer)) > last_id
+
+
+@pytest.mark.parametrize("partition", ["", "PARTITION p1"])
+def test_restore_leaves_no_gap_without_a_later_restart(writer, partition):
+    writer.execute(f"{CREATE_LINES.format(SERIAL)}; SELECT setval('lines_id_seq', 900)")
+    past = commit(writer, "SELECT setval('lines_id_seq', 3); DELETE FROM lines WHERE month = 2")
+    assert insert_ids(writer) == {4, 5, 6}
+    writer.execute(f"SELECT setval('lines_id_seq', 6); RESTORE TABLE lines {partition} {past}")
+    assert insert_ids(writer) == {7, 8, 9}
+
+
+def test_second_copy_of_a_sequence_follows_the_first(writer):
+    past = commit(writer, CREATE_LINES.format(SERIAL))
+    last_id = 0
+    for _ in range(3):
+        writer.execute("DROP TABLE lines")
+        writer.execute(f"RESTORE TABLE lines {past}")
+        ids = insert_ids(writer, 100)
+        assert min(ids) > last_id
+        last_id = max(ids)
+
+
+@pytest.mark.parametrize("has_namesake", [False, True])
+@pytest.mark.parametrize(
+    "removal", ["DROP TABLE a, b; DROP SEQUENCE ids", "DROP SEQUENCE ids CASCADE"]
+)
+def test_tables_share_the_copy_of_their_dropped_sequence(writer, removal, has_namesake):
+    past = commit(
+        writer,
+        """CREATE SEQUENCE ids; CREATE TABLE a (month int, id int DEFAULT nextval('ids'));
+        CREATE TABLE b (LIKE a INCLUDING DEFAULTS)""",
+    )
+    last_id = max(insert_ids(writer, table="a"))
+    writer.execute(removal + "; CREATE SEQUENCE ids" * has_namesake)
+    for table in ("a", "b"):
+        writer.execute(f"RESTORE TABLE {table} {past}")
+        ids = insert_ids(writer, table=table)
+        assert min(ids) > last_id
+        last_id = max(ids)
+    assert not has_namesake or fetch_value(writer, "SELECT nextval('ids')") == 1
+
+
+def test_sequence_of_a_replaced_column_is_dropped(writer):
+    past = commit(writer, "CREATE TABLE notes (id int, body text)")
+    writer.execute("DROP TABLE notes; CREATE TABLE notes (body text, number serial)")
+    writer.execute(f"RESTORE TABLE notes {past}")
+    assert fetch_value(writer, "SELECT to_regclass('notes_number_seq')") is None
