@@ -305,7 +305,6 @@ def test_purge_finds_a_table_that_a_recovery_has_dropped(start_cluster):
     with cluster.connect() as writer:
         writer.execute("ALTER TABLE customers PURGE HISTORY")
         expect_purged(writer, "customers", lsn)
-    wait_for_erasure(cluster)
 
 
 @pytest.mark.parametrize("retention", ["1ms", "0"])
