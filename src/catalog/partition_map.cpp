@@ -152,4 +152,11 @@ void PartitionMap::set_content(std::size_t index, PartitionContent content) {
   replace_partitions(index, 1, encode_partition(partition));
 }
 
+void PartitionMap::set_local_name(std::size_t index, bool has_local_name) {
+  if (get_view(index).has_local_name == has_local_name) return;
+  Partition partition = (*this)[index];
+  partition.has_local_name = has_local_name;
+  replace_partitions(index, 1, encode_partition(partition));
+}
+
 }  // namespace fenceline

@@ -44,6 +44,7 @@ class PartitionMap {
   void remove_partition(std::size_t index);
   /// Omits an inline filter if the bounds of its column separate `content` from its neighbours.
   void set_content(std::size_t index, PartitionContent content);
+  void set_local_name(std::size_t index, bool has_local_name);
 
  private:
   /// Whether the nearest partitions with rows exist, and have no values within `bounds`.

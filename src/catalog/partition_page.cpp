@@ -5,6 +5,8 @@
 namespace fenceline {
 namespace {
 
+/// Stands for `Partition::has_local_name`, before the indexes.
+constexpr char kLocalNameTag = 'L';
 /// Precedes the indexes. A record of format 1 has none, and an inline manifest begins with 'F'.
 constexpr char kIndexesTag = 'I';
 /// A manifest list of up to this size is searched sequentially.
@@ -43,7 +45,8 @@ Partition PartitionView::copy_partition() const {
                       {},
                       {content.row_count, content.byte_count, std::string(content.summaries),
                        std::string(content.inline_manifest), std::string(content.manifest_list),
-                       std::string(content.indexes)}};
+                       std::string(content.indexes)},
+                      has_local_name};
   if (!upper_bound.empty()) partition.bounds.upper = upper_bound;
   for (RecordReader reader(list_values); !reader.is_at_end();)
     partition.list_values.emplace_back(reader.read_sized_bytes());
@@ -63,6 +66,7 @@ std::string encode_partition(const Partition& partition) {
   append_varint(fields, partition.content.byte_count);
   append_sized_bytes(fields, list_values);
   append_sized_bytes(fields, partition.content.manifest_list);
+  if (partition.has_local_name) fields += kLocalNameTag;
   if (!partition.content.indexes.empty()) {
     fields += kIndexesTag;
     append_sized_bytes(fields, partition.content.indexes);
@@ -152,6 +156,8 @@ PartitionView PartitionPage::get_view(std::size_t index) const {
   view.content.byte_count = reader.read_varint();
   view.list_values = reader.read_sized_bytes();
   view.content.manifest_list = reader.read_sized_bytes();
+  view.has_local_name = reader.get_remainder().starts_with(kLocalNameTag);
+  if (view.has_local_name) reader.read_varint();
   if (reader.get_remainder().starts_with(kIndexesTag)) {
     reader.read_varint();
     view.content.indexes = reader.read_sized_bytes();

@@ -29,6 +29,8 @@ struct Partition {
   /// Sorted. Empty unless this is a list partition.
   std::vector<EncodedKey> list_values;
   PartitionContent content;
+  /// Exempts it from `TableDefinition::has_partition_tables`.
+  bool has_local_name = false;
 };
 
 /// A Partition that refers to the bytes of its page.
@@ -46,6 +48,7 @@ struct PartitionView {
   /// Each value is preceded by its size.
   std::string_view list_values;
   ContentView content;
+  bool has_local_name = false;
 };
 
 /// Returns the first 8 bytes of `key`, padded with zeros. A smaller result implies a smaller key.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "catalog/index_progress.h"
+#include "catalog/partition_names.h"
 #include "common/concurrency.h"
 #include "common/utf8.h"
 #include "transaction/content_disposal.h"
@@ -158,7 +159,8 @@ Task<Result<std::string>> TableEditor::reserve_name(std::string name, std::strin
     CO_ASSIGN_OR_RETURN(const bool is_unused, co_await transaction_.lock_unused_name(candidate));
     const bool is_own_name =
         candidate == entry_.name || candidate.name == definition_.primary_key_name ||
-        std::ranges::contains(definition_.indexes, candidate.name, &IndexDefinition::name);
+        std::ranges::contains(definition_.indexes, candidate.name, &IndexDefinition::name) ||
+        has_partition_table(entry_.name.name, definition_, partitions_, candidate.name);
     if (is_unused && !is_own_name) co_return candidate.name;
     if (!name.empty())
       co_return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists", name);
@@ -296,9 +298,26 @@ Status TableEditor::add_partition(const Partition& partition) {
                       partitions_[overlapping.front()].name);
   }
   directory_.add_partition(partition);
-  partitions_.add_partition(partition);
+  Partition added = partition;
+  added.has_local_name = definition_.has_partition_tables;
+  partitions_.add_partition(added);
   definition_.has_default_partition |= partition.is_default();
   return {};
+}
+
+void TableEditor::set_partition_table(std::size_t index, bool is_table) {
+  const std::string name(partitions_.get_view(index).name);
+  if (!is_table) {
+    definition_.listed_partition_tables.erase(name);
+  } else if (!name.starts_with(entry_.name.name)) {
+    definition_.listed_partition_tables.insert(name);
+  } else if (!std::exchange(definition_.has_partition_tables, true)) {
+    for (std::size_t other = 0; other < partitions_.size(); ++other) {
+      if (partitions_.get_view(other).name.starts_with(entry_.name.name))
+        partitions_.set_local_name(other, true);
+    }
+  }
+  partitions_.set_local_name(index, !is_table);
 }
 
 Task<Status> TableEditor::check_default_rows() {

@@ -72,6 +72,9 @@ class TableEditor {
 
   /// The caller must then await `check_default_rows`, unless the table has no DEFAULT partition.
   [[nodiscard]] Status add_partition(const Partition& partition);
+  /// Decides whether a partition is a partition table, which a new one is not. If `is_table` is
+  /// set, the caller has locked its name, which is unused.
+  void set_partition_table(std::size_t index, bool is_table);
   /// Errors: kCheckViolation if a row of the DEFAULT partition belongs to another partition.
   Task<Status> check_default_rows();
   void drop_partition(std::size_t index);

@@ -95,7 +95,7 @@ Task<Status> TableEditor::restore_table(const TableState& past, Lsn lsn) {
   copy_access_rules(current, definition_);
   definition_.owned_sequences = current.owned_sequences;
   // Which partitions are tables depends on today's names, so the caller decides it.
-  definition_.has_partition_tables &= past.entry.name == entry_.name;
+  definition_.has_partition_tables = false;
   definition_.listed_partition_tables.clear();
   CO_RETURN_IF_ERROR(co_await reserve_restored_names(past.entry.id == entry_.id ||
                                                      past.entry.name == entry_.name));

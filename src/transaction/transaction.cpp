@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "catalog/partition_names.h"
 #include "transaction/row_buffer.h"
 
 namespace fenceline {
@@ -73,7 +74,22 @@ Task<Result<bool>> Transaction::lock_unused_name(QualifiedName name) {
   };
   if (!is_unused()) co_return false;
   CO_RETURN_IF_ERROR(co_await lock_name(name));
-  co_return is_unused();
+  if (!is_unused()) co_return false;
+  const std::shared_ptr<const CatalogSnapshot> snapshot = manager_.catalog_.get_snapshot();
+  // No snapshot lists a partition table whose name begins with that of its parent.
+  for (QualifiedName prefix = name; prefix.name.size() > 1;) {
+    prefix.name.pop_back();
+    const TableEntry* parent = write_set_.find_relation(*snapshot, prefix);
+    if (parent == nullptr || parent->name != prefix) continue;
+    std::shared_ptr<const TableVersion> version = write_set_.find_version(parent->id);
+    if (!version) {
+      CO_ASSIGN_OR_RETURN(version,
+                          co_await manager_.catalog_.load_table(*parent, &limits_.interruption));
+    }
+    if (has_partition_table(prefix.name, *version->definition, version->partitions, name.name))
+      co_return false;
+  }
+  co_return true;
 }
 
 Task<Status> Transaction::open_exclusive_table(TableId table) {

@@ -95,8 +95,11 @@ def test_no_other_table_takes_the_name_of_a_partition(connection):
         with connection.transaction(force_rollback=True):
             connection.execute("CREATE TABLE sales_eu (LIKE sales) PARTITION BY LIST (month)")
             connection.execute(first)
+            connection.execute(second)
+            connection.execute("INSERT INTO sales_eu_4 VALUES (4, 4)")
+            assert connection.execute("SELECT id FROM sales WHERE month = 4").fetchall() == [(4,)]
             with expect_error("42P07"):
-                connection.execute(second)
+                connection.execute("ALTER TABLE sales_eu DETACH PARTITION sales_eu_4")
 
 
 @pytest.mark.parametrize(

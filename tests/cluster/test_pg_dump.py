@@ -5,6 +5,7 @@ import itertools
 
 import psycopg
 import pytest
+from psycopg.conninfo import make_conninfo
 from support.programs import run_reference_program
 from support.statements import copy_out, expect_error
 
@@ -122,7 +123,8 @@ def test_dump_during_the_partition_job_has_one_position(source, postgres):
         )
         writer.execute(EXCHANGE.format(1, 2))
         source.connect_after(writer).close()
-        dump = executor.submit(run_reference_program, "pg_dump", "-O", source.get_dsn("replica-1"))
+        dsn = make_conninfo(source.get_dsn("replica-1"), options="-c fenceline.keep_snapshot=on")
+        dump = executor.submit(run_reference_program, "pg_dump", "-O", dsn)
         for generation in itertools.takewhile(lambda _: not dump.done(), range(2, 200)):
             writer.execute(EXCHANGE.format(generation, generation + 1))
     restore_script(postgres.dsn, dump.result())
@@ -140,6 +142,7 @@ def test_only_a_lock_keeps_the_definitions_of_a_snapshot(source):
         )
         with source.connect() as plain, source.connect(user="reader", password="reader") as holder:
             for reader in (plain, holder):
+                reader.execute("SET fenceline.keep_snapshot = on")
                 reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; TABLE t")
             writer.execute("INSERT INTO t VALUES (2)")
             holder.execute("SELECT count(*) FROM pg_class; LOCK t IN ACCESS SHARE MODE")
@@ -161,6 +164,7 @@ def test_lock_keeps_only_the_definitions_that_it_names(source):
             CREATE VIEW named_view AS TABLE named"""
         )
         with source.connect_after(writer) as holder:
+            holder.execute("SET fenceline.keep_snapshot = on")
             holder.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
             holder.execute("LOCK named_view IN ACCESS SHARE MODE")
             writer.execute("ALTER TABLE named ADD added int; ALTER TABLE other ADD added int")

@@ -7,6 +7,7 @@
 #include "sql/ddl/ddl_execution.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/ddl/type_uses.h"
+#include "sql/query/authorization.h"
 #include "sql/query/privileges.h"
 #include "sql/query/user_types.h"
 
@@ -252,14 +253,13 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const D
 Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const RenameTable& action) {
   const QualifiedName old_name = editor.get_name();
-  const QualifiedName new_name{old_name.schema, action.new_name};
-  CO_ASSIGN_OR_RETURN(const bool is_unused,
-                      co_await lock_unused_table_name(environment.context, new_name));
-  if (!is_unused)
-    co_return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists",
-                         new_name.name);
+  const StatementContext& context = environment.context;
+  CO_RETURN_IF_ERROR(check_creator(*context.authorization, old_name.schema));
+  CO_RETURN_IF_ERROR(co_await list_partition_tables(environment, editor));
   CO_RETURN_IF_ERROR(co_await editor.rename_table(action.new_name));
-  CO_RETURN_IF_ERROR(co_await list_partition_tables(environment, editor, old_name));
+  // CREATE may have been revoked during the waits for the names.
+  CO_RETURN_IF_ERROR(co_await renew_context(environment.context));
+  CO_RETURN_IF_ERROR(check_creator(*context.authorization, old_name.schema));
   if (!editor.get_definition().sequence) co_return Status();
   co_return co_await rename_sequence_in_defaults(environment, old_name, editor.get_name());
 }
@@ -319,7 +319,6 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
     CO_RETURN_IF_ERROR(co_await std::visit(start_action, *action));
     if (partition) CO_RETURN_IF_ERROR(check_partition_columns(*action, editor, *partition));
   }
-  CO_RETURN_IF_ERROR(co_await check_partition_table_names(environment.context, editor));
   editor.finish();
   co_return Status();
 }

@@ -102,12 +102,19 @@ Task<Status> execute(Environment& environment, const CreateIndex& statement);
 Task<Status> execute(Environment& environment, const DropIndex& statement);
 Task<Status> execute(Environment& environment, const RenameIndex& statement);
 
+/// Each statement that gives a table, view, sequence or type a name needs this.
+/// Errors: kInsufficientPrivilege without CREATE on `schema`.
+[[nodiscard]] Status check_creator(const SessionAuthorization& user, const std::string& schema);
 /// Locks the name and the schema of a new relation, and its owner. Returns an editor for it, or
 /// nothing if the name is in use and `if_not_exists` is set.
 Task<Result<std::optional<TableEditor>>> start_relation(Environment& environment,
                                                         const TableName& name, bool if_not_exists);
 /// Creates that relation.
 Task<Result<TableState>> finish_relation(Environment& environment, TableEditor& editor);
+
+/// Gives the table of `editor`, which has the columns of `source`, its primary key and its indexes.
+Task<Status> copy_indexes(TableEditor& editor, const TableDefinition& source,
+                          bool includes_comments);
 
 Task<Status> add_partition(Environment& environment, TableEditor& editor,
                            const AddPartition& action);
@@ -120,21 +127,12 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const AttachPartition& action);
 Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const DetachPartition& action);
-/// Like `lock_unused_name`, and also returns false if a partition table has the name.
-Task<Result<bool>> lock_unused_table_name(StatementContext& context, QualifiedName name);
 /// If `name` is a partition table, locks its parent, on which the user needs `privileges`.
 Task<Result<std::optional<TableState>>> lock_parent_table(StatementContext& context,
                                                           const TableName& name,
                                                           std::uint8_t privileges);
-/// Makes the partition `name` of `parent` a partition table. The caller has locked that name.
-void name_partition_table(TableEditor& parent, const std::string& name);
-/// Lists the partition tables whose names begin with `old_name`, which their parent had.
-Task<Status> list_partition_tables(Environment& environment, TableEditor& editor,
-                                   const QualifiedName& old_name);
-/// Call it before `editor.finish()`. Errors: kDuplicateTable if a partition of `editor` would take
-/// the name of another table's partition table.
-Task<Status> check_partition_table_names(const StatementContext& context,
-                                         const TableEditor& editor);
+/// Precedes the renaming of a table. Lists the partition tables whose names begin with its own.
+Task<Status> list_partition_tables(Environment& environment, TableEditor& editor);
 /// A partition has the definition of its `parent`, so a statement on it may only repeat a part of
 /// that, as those of pg_dump do. Errors: kFeatureNotSupported.
 Task<Status> check_repeated_action(Environment& environment, const TableState& parent,

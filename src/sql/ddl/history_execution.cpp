@@ -30,27 +30,37 @@ TableState remove_partitions(TableState table) {
   return table;
 }
 
-/// Makes the restored partitions tables again, where they were tables and their names are free.
+/// Makes the restored partitions tables again, where they were tables and the user may take their
+/// names.
 Task<Status> restore_partition_tables(Environment& environment, const RestoreTable& statement,
                                       TableEditor& editor, const TableState& past) {
-  const TableDefinition& definition = editor.get_definition();
+  const QualifiedName& parent_name = editor.get_name();
+  std::set<std::string_view> held_names;
   const auto replaced = environment.get_transaction().get_write_set().find_version(editor.get_id());
-  for (std::size_t index = 0; index < editor.get_partitions().size(); ++index) {
-    const std::string name(editor.get_partitions().get_view(index).name);
-    if (statement.partition_name.value_or(name) != name ||
-        !is_partition_table(past.entry.name.name, *past.version->definition, name) ||
-        is_partition_table(editor.get_name().name, definition, name)) {
+  for (std::size_t index = 0; replaced && index < replaced->partitions.size(); ++index) {
+    const PartitionView partition = replaced->partitions.get_view(index);
+    if (is_partition_table(parent_name.name, *replaced->definition, partition))
+      held_names.insert(partition.name);
+  }
+  for (std::size_t index = 0; index < past.version->partitions.size(); ++index) {
+    const PartitionView partition = past.version->partitions.get_view(index);
+    const QualifiedName name{parent_name.schema, std::string(partition.name)};
+    if (statement.partition_name.value_or(name.name) != name.name ||
+        !is_partition_table(past.entry.name.name, *past.version->definition, partition)) {
       continue;
     }
-    bool is_free =
-        replaced && is_partition_table(editor.get_name().name, *replaced->definition, name);
-    if (!is_free) {
-      const QualifiedName full_name{editor.get_name().schema, name};
-      CO_ASSIGN_OR_RETURN(is_free, co_await lock_unused_table_name(environment.context, full_name));
+    if (!held_names.contains(name.name)) {
+      CO_ASSIGN_OR_RETURN(const bool is_unused,
+                          co_await lock_unused_name(environment.context, name));
+      if (!is_unused || name == parent_name ||
+          !can_create_in(*environment.context.authorization, name.schema)) {
+        continue;
+      }
     }
-    if (is_free) name_partition_table(editor, name);
+    CO_ASSIGN_OR_RETURN(const std::size_t restored_index, editor.find_partition(name.name));
+    editor.set_partition_table(restored_index, true);
   }
-  co_return co_await check_partition_table_names(environment.context, editor);
+  co_return Status();
 }
 
 /// Checks the values that the rows of the restored partition `name` get in columns that are newer

@@ -1,6 +1,7 @@
 #include "sql/ddl/foreign_key_dependencies.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/dialect/check_constraints.h"
+#include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
 #include "sql/query/table_locking.h"
@@ -16,7 +17,8 @@ Task<Status> add_partition_table(Environment& environment, TableEditor& parent,
                          "a partition in another schema than that of its table is not supported");
   partition.name = name.name;
   CO_RETURN_IF_ERROR(co_await add_partition(environment, parent, partition));
-  name_partition_table(parent, name.name);
+  CO_ASSIGN_OR_RETURN(const std::size_t index, parent.find_partition(name.name));
+  parent.set_partition_table(index, true);
   co_return Status();
 }
 
@@ -69,12 +71,7 @@ Task<Result<TableState>> create_detached_table(Environment& environment,
     if (std::exchange(column.identity, IdentityKind::kNone) != IdentityKind::kNone)
       column.default_expression.clear();
   }
-  if (!parent.primary_key.empty())
-    CO_RETURN_IF_ERROR(
-        co_await editor.set_primary_key("", parent.get_column_names(parent.primary_key)));
-  for (const IndexDefinition& index : parent.indexes)
-    CO_RETURN_IF_ERROR(
-        co_await editor.add_index("", parent.get_column_names(index.columns), index.kind));
+  CO_RETURN_IF_ERROR(co_await copy_indexes(editor, parent, false));
   editor.finish();
   CO_ASSIGN_OR_RETURN(auto state, co_await environment.get_transaction().lock_relation(name));
   co_return std::move(state).value();
@@ -87,13 +84,6 @@ std::unexpected<Error> make_partition_change_error(std::string_view parent_name)
                     "a change of one partition is not supported: each has the definition and the "
                     "privileges of table \"{}\"",
                     parent_name);
-}
-
-Task<Result<bool>> lock_unused_table_name(StatementContext& context, QualifiedName name) {
-  CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(context, name));
-  const TableName table_name{name.schema, name.name};
-  CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, table_name));
-  co_return is_unused && !parent;
 }
 
 Task<Result<std::optional<TableState>>> lock_parent_table(StatementContext& context,
@@ -110,51 +100,26 @@ Task<Result<std::optional<TableState>>> lock_parent_table(StatementContext& cont
   }
 }
 
-void name_partition_table(TableEditor& parent, const std::string& name) {
-  if (name.starts_with(parent.get_name().name)) {
-    parent.edit_definition().has_partition_tables = true;
-  } else {
-    parent.edit_definition().listed_partition_tables.insert(name);
-  }
-}
-
-Task<Status> check_partition_table_names(const StatementContext& context,
-                                         const TableEditor& editor) {
-  if (!editor.get_definition().has_partition_tables) co_return Status();
-  const QualifiedName& name = editor.get_name();
-  const PartitionMap& partitions = editor.get_partitions();
-  // A name belongs to the parent with the longest name, so only one with a prefix can lose it.
-  bool has_shorter_table = false;
-  for (TableName prefix{name.schema, name.name}; !has_shorter_table && prefix.name.size() > 1;) {
-    prefix.name.pop_back();
-    has_shorter_table = find_table(context, prefix) != nullptr;
-  }
-  for (std::size_t index = 0; has_shorter_table && index < partitions.size(); ++index) {
-    const TableName partition{name.schema, std::string(partitions.get_view(index).name)};
-    if (!partition.name.starts_with(name.name)) continue;
-    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, partition));
-    if (parent && parent->name.size() < name.name.size() &&
-        find_relation(context, partition) == nullptr) {
-      co_return make_error(ErrorCode::kDuplicateTable,
-                           R"(relation "{}" already exists, as a partition of table "{}")",
-                           partition.name, parent->name);
-    }
-  }
-  co_return Status();
-}
-
-Task<Status> list_partition_tables(Environment& environment, TableEditor& editor,
-                                   const QualifiedName& old_name) {
+Task<Status> list_partition_tables(Environment& environment, TableEditor& editor) {
   TableDefinition& definition = editor.edit_definition();
-  if (!std::exchange(definition.has_partition_tables, false)) co_return Status();
+  if (!definition.has_partition_tables) co_return Status();
+  const QualifiedName& parent_name = editor.get_name();
   for (std::size_t index = 0; index < editor.get_partitions().size(); ++index) {
-    const QualifiedName name{old_name.schema,
-                             std::string(editor.get_partitions().get_view(index).name)};
-    if (!name.name.starts_with(old_name.name)) continue;
-    CO_ASSIGN_OR_RETURN(const bool is_unused,
-                        co_await environment.get_transaction().lock_unused_name(name));
-    if (is_unused) definition.listed_partition_tables.insert(name.name);
+    const PartitionView partition = editor.get_partitions().get_view(index);
+    if (!is_partition_table(parent_name.name, definition, partition)) continue;
+    const TableName name{parent_name.schema, std::string(partition.name)};
+    const LockTarget target{LockKind::kRelation, {name.schema, name.name}};
+    CO_RETURN_IF_ERROR(co_await environment.get_transaction().get_locks().acquire_lock(
+        target, LockMode::kAccessExclusive));
+    // In format 3, another relation or partition table can hide it.
+    if (find_relation(environment.context, name) != nullptr) continue;
+    if (list_possible_parents(environment.context, name).size() > 1) {
+      CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(environment.context, name));
+      if (parent && parent->name != parent_name.name) continue;
+    }
+    definition.listed_partition_tables.insert(name.name);
   }
+  definition.has_partition_tables = false;
   co_return Status();
 }
 
@@ -166,7 +131,6 @@ Task<Status> execute(Environment& environment, const CreatePartition& statement)
   TableEditor editor = environment.make_editor(*parent);
   CO_RETURN_IF_ERROR(
       co_await add_partition_table(environment, editor, table->get_name(), statement.partition));
-  CO_RETURN_IF_ERROR(co_await check_partition_table_names(environment.context, editor));
   editor.finish();
   co_return Status();
 }
@@ -195,7 +159,11 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   if (!action.table.schema.empty() && action.table.schema != name.schema)
     co_return make_undefined_table_error(action.table);
   CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(name.name));
-  editor.edit_definition().listed_partition_tables.erase(name.name);
+  const bool has_new_name = !is_partition_table(editor.get_name().name, editor.get_definition(),
+                                                editor.get_partitions().get_view(index));
+  if (has_new_name)
+    CO_RETURN_IF_ERROR(check_creator(*environment.context.authorization, name.schema));
+  editor.set_partition_table(index, false);
   // The transaction must know which names the parent has now.
   editor.finish();
   CO_RETURN_IF_ERROR(co_await editor.reserve_name(name.name, "", ""));
@@ -205,7 +173,10 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, table));
   table.finish();
   editor.drop_partition(index);
-  co_return Status();
+  if (!has_new_name) co_return Status();
+  // CREATE may have been revoked during the waits for the names.
+  CO_RETURN_IF_ERROR(co_await renew_context(environment.context));
+  co_return check_creator(*environment.context.authorization, name.schema);
 }
 
 Task<Status> execute(Environment& environment, const AttachIndex& statement) {

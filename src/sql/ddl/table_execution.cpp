@@ -29,13 +29,6 @@ std::unexpected<Error> make_duplicate_relation_error(std::string_view name) {
   return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists", name);
 }
 
-Status check_creator(const SessionAuthorization& user, const std::string& schema) {
-  if (can_create_in(user, schema)) return {};
-  if (!user.system->schemas.contains(schema) && !is_system_schema(schema))
-    return make_undefined_schema_error(schema);
-  return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for schema {}", schema);
-}
-
 /// Returns the schema of the new table `name`, which no other transaction can then drop.
 Task<Result<std::string>> lock_target_schema(Environment& environment, const TableName& name) {
   StatementContext& context = environment.context;
@@ -149,7 +142,6 @@ Status include_columns(TableEditor& editor, const std::vector<std::string>& name
 
 Task<Status> copy_constraints(TableEditor& editor, const LikeClause& like,
                               const TableDefinition& source) {
-  TableDefinition& target = editor.edit_definition();
   for (CheckDefinition check :
        like.includes_constraints ? source.checks : std::vector<CheckDefinition>()) {
     for (ColumnId& id : check.columns)
@@ -158,22 +150,34 @@ Task<Status> copy_constraints(TableEditor& editor, const LikeClause& like,
     CO_RETURN_IF_ERROR(add_check(editor, std::move(check)));
   }
   if (!like.includes_indexes) co_return Status();
+  co_return co_await copy_indexes(editor, source, like.includes_comments);
+}
+
+}  // namespace
+
+Status check_creator(const SessionAuthorization& user, const std::string& schema) {
+  if (can_create_in(user, schema)) return {};
+  if (!user.system->schemas.contains(schema) && !is_system_schema(schema))
+    return make_undefined_schema_error(schema);
+  return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for schema {}", schema);
+}
+
+Task<Status> copy_indexes(TableEditor& editor, const TableDefinition& source,
+                          bool includes_comments) {
+  TableDefinition& target = editor.edit_definition();
   if (!source.primary_key.empty()) {
     CO_RETURN_IF_ERROR(
         co_await editor.set_primary_key("", source.get_column_names(source.primary_key)));
-    if (like.includes_comments)
-      target.primary_key_comments.index = source.primary_key_comments.index;
+    if (includes_comments) target.primary_key_comments.index = source.primary_key_comments.index;
   }
   for (const IndexDefinition& index : source.indexes) {
     CO_RETURN_IF_ERROR(
         co_await editor.add_index("", source.get_column_names(index.columns), index.kind));
     CO_RETURN_IF_ERROR(include_columns(editor, source.get_column_names(index.included_columns)));
-    if (like.includes_comments) target.indexes.back().comments.index = index.comments.index;
+    if (includes_comments) target.indexes.back().comments.index = index.comments.index;
   }
   co_return Status();
 }
-
-}  // namespace
 
 Task<Result<std::optional<TableEditor>>> start_relation(Environment& environment,
                                                         const TableName& name, bool if_not_exists) {
@@ -181,7 +185,7 @@ Task<Result<std::optional<TableEditor>>> start_relation(Environment& environment
   CO_ASSIGN_OR_RETURN(full_name.schema, co_await lock_target_schema(environment, name));
   CO_ASSIGN_OR_RETURN(const UserId owner, co_await lock_referenced_user(environment, ""));
   CO_ASSIGN_OR_RETURN(const bool is_unused,
-                      co_await lock_unused_table_name(environment.context, full_name));
+                      co_await lock_unused_name(environment.context, full_name));
   if (is_unused) co_return TableEditor(environment.get_transaction(), full_name, owner);
   CO_RETURN_IF_ERROR(environment.skip_if(if_not_exists, make_duplicate_relation_error(name.name)));
   co_return std::nullopt;
@@ -328,6 +332,7 @@ Task<Status> execute(Environment& environment, const RenameIndex& statement) {
   if (!table) co_return Status();
   TableEditor editor(environment.get_transaction(), *table);
   CO_RETURN_IF_ERROR(co_await rename_index(editor, statement.name.name, statement.new_name));
+  CO_RETURN_IF_ERROR(check_creator(*environment.context.authorization, editor.get_name().schema));
   editor.finish();
   co_return Status();
 }

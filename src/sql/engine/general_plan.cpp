@@ -226,6 +226,7 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
   if (context.latest_snapshot && reads_catalog()) {
     const auto make_context = [&] { return make_catalog_context(context); };
     catalog_context = co_await run_on(duckdb_.get_executor(), make_context);
+    state.context.authorization = catalog_context.authorization;
   }
   if (needs_objects) {
     CO_ASSIGN_OR_RETURN(const auto catalog, co_await duckdb_.get_catalog_cache().load_entry(

@@ -34,12 +34,6 @@ std::string format_condition(const Partition& partition, const DataType& type) {
 
 }  // namespace
 
-bool is_partition_table(std::string_view parent_name, const TableDefinition& parent,
-                        std::string_view partition_name) {
-  return (parent.has_partition_tables && partition_name.starts_with(parent_name)) ||
-         parent.listed_partition_tables.contains(partition_name);
-}
-
 std::vector<TableName> list_possible_parents(const StatementContext& context,
                                              const TableName& name) {
   std::vector<TableName> parents;
@@ -63,8 +57,7 @@ Task<Result<std::optional<TableName>>> find_parent_table(const StatementContext&
   for (const TableName& parent : list_possible_parents(context, name)) {
     CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, parent));
     CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
-    if (is_partition_table(parent.name, *version->definition, name.name) &&
-        version->partitions.find_by_name(name.name))
+    if (has_partition_table(parent.name, *version->definition, version->partitions, name.name))
       co_return parent;
   }
   co_return std::nullopt;

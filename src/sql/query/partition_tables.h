@@ -1,16 +1,12 @@
 #pragma once
 
-#include "catalog/table_version.h"
+#include "catalog/partition_names.h"
 #include "sql/query/statement_context.h"
 #include "sql/query/table_name.h"
 
-/// A *partition table* is a partition that statements can name as a table. If its name begins with
-/// that of its parent, no snapshot lists it: each prefix of the name is tried as the parent. See
-/// journal/partition-tables.md.
+/// If the name of a partition table begins with that of its parent, no snapshot lists it: each
+/// prefix of the name is tried as the parent. See journal/partition-tables.md.
 namespace fenceline {
-
-bool is_partition_table(std::string_view parent_name, const TableDefinition& parent,
-                        std::string_view partition_name);
 
 /// Returns, with their schemas, the tables that `find_parent_table` would load.
 std::vector<TableName> list_possible_parents(const StatementContext& context,

@@ -24,8 +24,14 @@ class PastTables {
 
   /// `snapshots` are results of `HistoryService::load_snapshot`, and `history` was taken after
   /// them.
-  PastTables(Snapshots snapshots, std::shared_ptr<const HistoryState> history)
-      : snapshots_(std::move(snapshots)), history_(std::move(history)) {}
+  PastTables(Snapshots snapshots, std::shared_ptr<const HistoryState> history,
+             std::shared_ptr<const SystemDefinition> system = nullptr)
+      : snapshots_(std::move(snapshots)),
+        history_(std::move(history)),
+        system_(std::move(system)) {}
+
+  /// The schemas and users that the system catalogs show. Null for those of today.
+  const std::shared_ptr<const SystemDefinition>& get_system() const { return system_; }
 
   /// Returns null if `name` denotes today's table.
   const CatalogSnapshot* find_snapshot(const TableName& name) const;
@@ -42,6 +48,7 @@ class PastTables {
  private:
   const Snapshots snapshots_;
   const std::shared_ptr<const HistoryState> history_;
+  const std::shared_ptr<const SystemDefinition> system_;
   mutable std::mutex mutex_;
   /// Also by the position of their privileges, which a wait for a lock advances.
   mutable std::map<std::pair<const TableEntry*, Lsn>, std::shared_ptr<const TableVersion>>

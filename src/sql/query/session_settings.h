@@ -37,6 +37,8 @@ struct SessionSettings {
   /// A statement that takes at least this long is logged.
   std::optional<std::chrono::milliseconds> min_logged_duration;
   bool enables_lookups = true;
+  /// Whether LOCK TABLE in a read-only REPEATABLE READ transaction keeps former definitions.
+  bool keeps_snapshot = false;
   /// Empty without SET ROLE.
   std::string role;
   IsolationLevel default_isolation_level = IsolationLevel::kReadCommitted;

@@ -4,6 +4,7 @@
 
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
 
 namespace fenceline {
@@ -22,22 +23,11 @@ Task<Status> lock_object(StatementContext& context, LockKind kind, std::string n
   return wait_and_renew(context, locks.acquire_lock({kind, {"", std::move(name)}}, mode));
 }
 
-}  // namespace
-
-Task<Status> lock_schema(StatementContext& context, std::string name, LockMode mode) {
-  return lock_object(context, LockKind::kSchema, std::move(name), mode);
-}
-
-Task<Status> lock_user(StatementContext& context, std::string name, LockMode mode) {
-  return lock_object(context, LockKind::kUser, std::move(name), mode);
-}
-
-Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName name) {
-  co_return co_await wait_and_renew(context, context.transaction->lock_unused_name(name));
-}
-
-Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context, TableName name,
-                                                      std::uint8_t privileges, RelationLock lock) {
+/// `lock_relation` without regard to partition tables.
+Task<Result<std::optional<TableState>>> lock_listed_relation(StatementContext& context,
+                                                             TableName name,
+                                                             std::uint8_t privileges,
+                                                             RelationLock lock) {
   const auto check_access = [&](const TableEntry& entry, const TableVersion& version) {
     return check_privileges(*context.authorization, *version.definition, entry.name.name,
                             privileges);
@@ -67,6 +57,34 @@ Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context,
   co_return std::nullopt;
 }
 
+}  // namespace
+
+Task<Status> lock_schema(StatementContext& context, std::string name, LockMode mode) {
+  return lock_object(context, LockKind::kSchema, std::move(name), mode);
+}
+
+Task<Status> lock_user(StatementContext& context, std::string name, LockMode mode) {
+  return lock_object(context, LockKind::kUser, std::move(name), mode);
+}
+
+Task<Result<bool>> lock_unused_name(StatementContext& context, QualifiedName name) {
+  co_return co_await wait_and_renew(context, context.transaction->lock_unused_name(name));
+}
+
+Task<Result<std::optional<TableState>>> lock_relation(StatementContext& context, TableName name,
+                                                      std::uint8_t privileges, RelationLock lock) {
+  std::optional<TableId> former_id;
+  if (const TableEntry* entry = find_table(context, name)) former_id = entry->id;
+  CO_ASSIGN_OR_RETURN(auto table, co_await lock_listed_relation(context, name, privileges, lock));
+  if (!former_id || (table && table->entry.id == former_id)) co_return table;
+  CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, name));
+  if (!parent) co_return table;
+  co_return make_error(
+      ErrorCode::kSerializationFailure,
+      R"(table "{}" became a partition of "{}" while the statement waited; retry the transaction)",
+      name, parent->name);
+}
+
 Task<Result<TableState>> lock_table(StatementContext& context, TableName name,
                                     std::uint8_t privileges, RelationLock lock) {
   CO_ASSIGN_OR_RETURN(std::optional<TableState> table,
@@ -84,7 +102,7 @@ Task<Result<std::optional<TableState>>> lock_relation_by_id(StatementContext& co
     const TableEntry* entry = find_table_by_id(context, id);
     if (entry == nullptr) co_return std::nullopt;
     const TableName name{entry->name.schema, entry->name.name};
-    CO_ASSIGN_OR_RETURN(auto relation, co_await lock_relation(context, name, 0, lock));
+    CO_ASSIGN_OR_RETURN(auto relation, co_await lock_listed_relation(context, name, 0, lock));
     if (relation && relation->entry.id == id) co_return relation;
   }
 }

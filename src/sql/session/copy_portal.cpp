@@ -160,7 +160,6 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   }
 
   Task<Status> start_table_output(const TableEntry& entry) {
-    session_.transaction.record_read(true, nullptr);
     if (context_.latest_snapshot)
       CO_RETURN_IF_ERROR(co_await session_.transaction.check_definition(
           context_, entry.id, copy_.table, kSelectPrivilege));

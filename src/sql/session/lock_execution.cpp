@@ -50,21 +50,26 @@ Task<Status> hold_relation(SessionTransaction& transaction, const StatementConte
   co_return Status();
 }
 
-/// A reader blocks no DDL. It instead keeps the definitions of `names`, as the lock would.
-Task<Status> hold_definitions(SessionState& session, const std::vector<TableName>& names) {
-  // The first context pins a snapshot if there is none.
-  CO_RETURN_IF_ERROR(co_await session.make_context());
-  session.transaction.hold_definitions();
+/// A reader blocks no DDL. Under fenceline.keep_snapshot it keeps the definitions of `names`, as
+/// the lock would. Otherwise their change fails its later statements.
+Task<Status> lock_for_reader(SessionState& session, const std::vector<TableName>& names) {
+  SessionTransaction& transaction = session.transaction;
   CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context());
+  CO_RETURN_IF_ERROR(transaction.record_read_lock());
   for (const TableName& name : names) {
     CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, name));
-    CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, parent.value_or(name)));
+    const TableName table_name = parent.value_or(name);
+    const Result<const TableEntry*> table = resolve_table(context, table_name);
+    if (!table || !transaction.get_held_system())
+      CO_RETURN_IF_ERROR(co_await transaction.check_definition(context, {}, table_name, 0));
+    CO_ASSIGN_OR_RETURN(const TableEntry* entry, table);
     CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
     if ((get_privileges(*context.authorization, *version->definition) &
          get_sufficient_privileges(LockMode::kAccessShare)) == 0)
       co_return make_error(ErrorCode::kInsufficientPrivilege, "permission denied for table {}",
                            name.name);
-    CO_RETURN_IF_ERROR(co_await hold_relation(session.transaction, context, entry->id));
+    if (transaction.get_held_system())
+      CO_RETURN_IF_ERROR(co_await hold_relation(transaction, context, entry->id));
   }
   co_return Status();
 }
@@ -78,7 +83,7 @@ Task<Status> execute_lock(SessionState& session, const utility::LockTables& stat
       statement.mode == LockMode::kAccessShare && settings->is_transaction_read_only() &&
       !settings->as_of && settings->get_isolation_level() == IsolationLevel::kRepeatableRead &&
       !transaction.find_writer()) {
-    co_return co_await hold_definitions(session, statement.tables);
+    co_return co_await lock_for_reader(session, statement.tables);
   }
   CO_RETURN_IF_ERROR(transaction.check_writable(kCommand));
   const bool had_snapshot = transaction.has_taken_snapshot();

@@ -54,10 +54,8 @@ Task<Status> PlannedQuery::update_plan(SessionState& session, const StatementCon
           context, table.id, table.name, table.view_owner ? 0 : table.privileges));
     CO_RETURN_IF_ERROR(check_privileges(*context.authorization, table));
   }
-  if (context.latest_snapshot) {
-    session.transaction.record_read(!plan_->get_table_dependencies().empty(),
-                                    plan_->reads_catalog() ? context.latest_snapshot : nullptr);
-  }
+  if (context.latest_snapshot && plan_->reads_catalog())
+    CO_RETURN_IF_ERROR(session.transaction.record_catalog_read(context));
   validated_role_ = context.authorization->user_id;
   if (!context.transaction && !context.past_tables)
     validated_lsn_ = context.snapshot->get_structure_lsn();

@@ -10,6 +10,7 @@
 #include "sql/query/authorization.h"
 #include "sql/query/past_tables.h"
 #include "sql/query/sequence_access.h"
+#include "sql/query/system_table.h"
 #include "sql/session/set_constraints.h"
 
 namespace fenceline {
@@ -234,9 +235,17 @@ Task<Result<StatementContext>> SessionState::make_context(const PlannedQuery* qu
     authorization_ = context.authorization;
     authorization_lsn_ = context.transaction ? std::nullopt : std::optional(newest_lsn);
   }
-  if (transaction.holds_definitions()) {
+  if (context.settings->keeps_snapshot && context.settings->is_transaction_read_only() &&
+      !context.settings->as_of && !context.transaction && !transaction.get_held_system() &&
+      context.snapshot.get() == transaction.get_pinned_snapshot()) {
+    CO_ASSIGN_OR_RETURN(
+        auto system, co_await services.system_cache->load_definition(
+                         services.catalog, *context.snapshot, nullptr, context.interruption.get()));
+    transaction.hold_definitions(std::move(system));
+  }
+  if (const auto& system = transaction.get_held_system()) {
     context.past_tables = std::make_shared<PastTables>(
-        PastTables::Snapshots{{"", context.snapshot}}, services.catalog.get_history());
+        PastTables::Snapshots{{"", context.snapshot}}, services.catalog.get_history(), system);
   }
   const bool has_clause = query != nullptr && query->may_have_as_of_clause();
   // set_config() must be able to replace a position that has expired.

@@ -15,6 +15,8 @@ constexpr std::size_t kMaxSavepointCount = 10'000;
 constexpr std::size_t kSavedTableSize = 1024;
 /// The same for each constraint that SET CONSTRAINTS has named.
 constexpr std::size_t kSavedModeSize = 128;
+constexpr std::string_view kKeepSnapshotHint =
+    ", or set fenceline.keep_snapshot=on before it so that LOCK TABLE keeps former definitions";
 constexpr NamedObjectKind kPortalKind{
     "cursor", "cursors and portals", ErrorCode::kDuplicateCursor, ErrorCode::kInvalidCursorName,
     1000,     std::size_t{256} << 20};
@@ -73,31 +75,45 @@ std::shared_ptr<const CatalogSnapshot> SessionTransaction::take_snapshot(bool is
 void SessionTransaction::release_unread_snapshot() {
   if (has_read_snapshot_) return;
   pinned_snapshot_.reset();
+  held_system_.reset();
   is_snapshot_latest_ = false;
 }
 
 void SessionTransaction::forget_snapshot() {
   pinned_snapshot_.reset();
   has_taken_snapshot_ = has_read_snapshot_ = is_snapshot_latest_ = false;
-  catalog_snapshot_.reset();
-  has_read_table_ = holds_definitions_ = false;
+  has_read_lock_ = has_read_newer_catalog_ = false;
+  held_system_.reset();
   held_relations_.clear();
 }
 
-void SessionTransaction::record_read(bool reads_table,
-                                     std::shared_ptr<const CatalogSnapshot> catalog_snapshot) {
-  has_read_table_ |= reads_table;
-  if (catalog_snapshot) catalog_snapshot_ = std::move(catalog_snapshot);
+Status SessionTransaction::check_catalog_reads() const {
+  if (!has_read_lock_ || !has_read_newer_catalog_) return {};
+  return make_error(
+      ErrorCode::kSerializationFailure,
+      "the system catalogs changed after the transaction's snapshot; retry the transaction{}",
+      kKeepSnapshotHint);
 }
 
-void SessionTransaction::hold_definitions() {
+Status SessionTransaction::record_catalog_read(const StatementContext& context) {
+  if (held_system_) return {};
+  has_read_newer_catalog_ |=
+      context.snapshot->get_structure_lsn() != context.latest_snapshot->get_structure_lsn();
+  return check_catalog_reads();
+}
+
+Status SessionTransaction::record_read_lock() {
+  has_read_lock_ = true;
+  return check_catalog_reads();
+}
+
+void SessionTransaction::hold_definitions(std::shared_ptr<const SystemDefinition> system) {
   FENCELINE_ASSERT(pinned_snapshot_ && !writer_);
-  if (!std::exchange(holds_definitions_, true) && !has_read_table_ && catalog_snapshot_)
-    pinned_snapshot_ = catalog_snapshot_;
+  held_system_ = std::move(system);
 }
 
 StatementContext SessionTransaction::remove_held_position(StatementContext context) const {
-  if (holds_definitions_ && !context.settings->as_of) context.past_tables = nullptr;
+  if (held_system_ && !context.settings->as_of) context.past_tables = nullptr;
   return context;
 }
 
@@ -106,7 +122,12 @@ Task<Status> SessionTransaction::check_definition(const StatementContext& contex
                                                   std::uint8_t privileges) const {
   if (held_relations_.contains(relation)) co_return Status();
   const StatementContext current_context = remove_held_position(context);
-  co_return co_await check_definition_current(current_context, name, privileges);
+  Status status = co_await check_definition_current(current_context, name, privileges);
+  if (!status && status.error().code == ErrorCode::kSerializationFailure && has_read_lock_ &&
+      !held_system_) {
+    status.error().message += kKeepSnapshotHint;
+  }
+  co_return status;
 }
 
 Status SessionTransaction::check_writable(std::string_view command) const {
@@ -121,7 +142,7 @@ Status SessionTransaction::check_writable(std::string_view command) const {
                       "cannot execute {} in a read-only transaction: fenceline.as_of is set",
                       command);
   }
-  if (!settings.is_transaction_read_only() && !holds_definitions_) return {};
+  if (!settings.is_transaction_read_only() && !held_system_) return {};
   return make_error(ErrorCode::kReadOnlyTransaction, "cannot execute {} in a read-only transaction",
                     command);
 }

@@ -64,14 +64,18 @@ class SessionTransaction {
   /// The committed state that a REPEATABLE READ transaction reads, or null.
   const CatalogSnapshot* get_pinned_snapshot() const { return pinned_snapshot_.get(); }
 
-  /// Follows `take_snapshot` in a statement of REPEATABLE READ. `catalog_snapshot` has the
-  /// definitions that its system catalogs show, and is null if it reads none.
-  void record_read(bool reads_table, std::shared_ptr<const CatalogSnapshot> catalog_snapshot);
-  /// For a read-only transaction with a pinned snapshot. Makes its further statements read that
-  /// snapshot as a past position, also in the system catalogs. If it has read no table yet, the
-  /// snapshot first advances to the one whose definitions it has last seen in those catalogs.
-  void hold_definitions();
-  bool holds_definitions() const { return holds_definitions_; }
+  /// For a statement of REPEATABLE READ that reads system catalogs.
+  /// Errors: kSerializationFailure if they no longer show what `record_read_lock` has promised.
+  [[nodiscard]] Status record_catalog_read(const StatementContext& context);
+  /// For LOCK TABLE in a read-only transaction. It blocks no DDL, but promises that all statements
+  /// that succeed see the definitions of the snapshot.
+  /// Errors: kSerializationFailure if an earlier one has seen newer ones in the system catalogs.
+  [[nodiscard]] Status record_read_lock();
+  /// For a read-only transaction under fenceline.keep_snapshot. Makes its further statements read
+  /// the pinned snapshot, which has `system`, as a past position, also in the system catalogs.
+  void hold_definitions(std::shared_ptr<const SystemDefinition> system);
+  /// Null before `hold_definitions`.
+  const std::shared_ptr<const SystemDefinition>& get_held_system() const { return held_system_; }
   /// Follows `hold_definitions`. Exempts `relation` from `check_definition`. Returns false if it
   /// already was.
   bool hold_relation(TableId relation) { return held_relations_.insert(relation).second; }
@@ -141,6 +145,7 @@ class SessionTransaction {
     ConstraintModes constraint_modes;
   };
 
+  Status check_catalog_reads() const;
   Result<std::vector<NamedSavepoint>::iterator> find_savepoint(std::string_view name);
   Task<Result<Lsn>> commit_writer();
   /// Precedes the commit, so that an error in the query of a cursor WITH HOLD prevents it.
@@ -164,9 +169,9 @@ class SessionTransaction {
   bool has_read_snapshot_ = false;
   bool is_snapshot_latest_ = false;
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
-  std::shared_ptr<const CatalogSnapshot> catalog_snapshot_;
-  bool has_read_table_ = false;
-  bool holds_definitions_ = false;
+  bool has_read_lock_ = false;
+  bool has_read_newer_catalog_ = false;
+  std::shared_ptr<const SystemDefinition> held_system_;
   std::set<TableId> held_relations_;
   std::shared_ptr<Transaction> writer_;
   std::uint64_t change_sequence_ = 0;

@@ -33,7 +33,7 @@ Task<Status> load_summary(const StatementContext& context, const TableEntry& ent
     summary.row_count += content.row_count;
     summary.byte_count += content.byte_count;
     const TableDefinition& table = *version->definition;
-    if (is_partition_table(entry.name.name, table, partition.name)) {
+    if (is_partition_table(entry.name.name, table, partition)) {
       const DataType type = table.get_column(table.partition_column).type;
       const Partition copy = partition.copy_partition();
       summary.partition_tables.emplace_back(

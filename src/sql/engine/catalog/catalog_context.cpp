@@ -12,6 +12,11 @@ StatementContext make_catalog_context(StatementContext context) {
   const CatalogSnapshot& latest = context.get_newest_snapshot();
   // See `SessionTransaction::hold_definitions`.
   if (context.past_tables && context.past_tables->find_snapshot({}) == &pinned) {
+    if (const auto& system = context.past_tables->get_system()) {
+      const auto authorization = std::make_shared<SessionAuthorization>(*context.authorization);
+      authorization->system = system;
+      context.authorization = authorization;
+    }
     context.past_tables.reset();
     return context;
   }

@@ -91,6 +91,27 @@ class ObjectCollector {
     }
   }
 
+  /// In format 3, two partition tables can have one name. Shows the parent of the one that
+  /// `find_parent_table` does not choose as a table without partitions.
+  void hide_shadowed_partitions(const TableSummaries& summaries) {
+    absl::flat_hash_map<std::pair<std::string_view, std::string_view>, const TableSummary*> parents;
+    for (const auto& summary : summaries.tables) {
+      for (const PartitionSummary& partition : summary->partition_tables) {
+        const auto [entry, is_new] =
+            parents.try_emplace({summary->entry.name.schema, partition.name}, summary.get());
+        if (is_new) continue;
+        const auto get_precedence = [&](const TableSummary* parent) {
+          return std::pair(parent->definition->listed_partition_tables.contains(partition.name),
+                           parent->entry.name.name.size());
+        };
+        const TableSummary* shadowed = summary.get();
+        if (get_precedence(shadowed) > get_precedence(entry->second))
+          std::swap(shadowed, entry->second);
+        objects_->relations.at(shadowed->entry.name).has_partitions = false;
+      }
+    }
+  }
+
   /// Follows `add_table` for all tables, whose names take precedence.
   void add_partition_tables(const TableSummary& summary) {
     if (!summary.definition->is_table()) return;
@@ -326,6 +347,7 @@ std::shared_ptr<CatalogObjects> collect_catalog_objects(const StatementContext& 
   // On a collision the older table keeps its OID.
   for (std::size_t index = 0; index < summaries.tables.size(); ++index)
     collector.add_table(*summaries.tables[index], index);
+  collector.hide_shadowed_partitions(summaries);
   for (const auto& summary : summaries.tables) {
     collector.add_partition_tables(*summary);
     if (summary->definition->sequence) collector.link_sequence(*summary, summaries.tables);
