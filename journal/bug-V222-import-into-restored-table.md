@@ -9,4 +9,4 @@ rows and no entry. The message has the statement that copies the entries.
 **Rejected.** Entries by name fail for a renamed table. A refusal for every entry of another table prevents the resumption of
 an import into a recreated staging table.
 
-**Limit.** Entries do not follow rows that `INSERT ... SELECT` or `EXCHANGE PARTITION` moves into a table that has entries.
+**Limit.** Entries do not follow rows that `INSERT ... SELECT` or `EXCHANGE PARTITION` moves into a table that has entries. [F803](bug-F803-import-after-staging-table.md) replaced this rule.

@@ -121,4 +121,10 @@ std::optional<StoreFailure> find_failure(const HttpRequest& request, const HttpR
   return failure;
 }
 
+bool is_policy_denial(const Error& error) {
+  // The message includes `StoreFailure::description`.
+  return error.code == ErrorCode::kAccessDenied &&
+         error.message.contains("status=403 AccessDenied ");
+}
+
 }  // namespace fenceline

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "common/error_code.h"
+#include "common/result.h"
 
 namespace fenceline {
 
@@ -25,5 +25,9 @@ struct StoreFailure {
 
 /// Returns nothing if `response` reports the success of `request`.
 std::optional<StoreFailure> find_failure(const HttpRequest& request, const HttpResponse& response);
+
+/// Whether a policy of the store denied the request that failed with `error`. Other errors with
+/// kAccessDenied, such as an expired token or a redirect, say nothing about the permissions.
+bool is_policy_denial(const Error& error);
 
 }  // namespace fenceline

@@ -123,7 +123,7 @@ class Server {
                         options_.store.store_url);
     }
     RETURN_IF_ERROR(join_cluster(identity));
-    create_services();
+    create_services(identity.incarnation);
     RETURN_IF_ERROR(retry_step(
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
     if (identity.has_earlier_format) RETURN_IF_ERROR(exclude_earlier_release());
@@ -342,7 +342,7 @@ class Server {
     return {};
   }
 
-  void create_services() {
+  void create_services(IncarnationId incarnation) {
     if (writer_ != nullptr) {
       transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, lock_validator_, runtime_,
                             options_.spill_directory);
@@ -366,7 +366,7 @@ class Server {
       return has_lease ? std::optional(lock_validator_.get_unordered_lsn()) : std::nullopt;
     });
     engine_.emplace(EngineServices{*cache_, *replication_, get_pool_state_,
-                                   residency_->get_pool_commands(), &*activity_},
+                                   residency_->get_pool_commands(), &*activity_, incarnation},
                     EngineOptions{options_.compute_thread_count});
     has_engine_.set();
     lookup_planner_.emplace(*cache_, *engine_);

@@ -3,117 +3,301 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <map>
-#include <set>
+#include <ranges>
 
 namespace fenceline::transfer {
+namespace {
+
+/// Keeps a statement below the protocol's limit of 65,535 parameters.
+constexpr std::size_t kMaxStatementEntryCount = 10'000;
+
+std::set<std::string> list_urls(std::span<const ObjectInput> objects) {
+  std::set<std::string> urls;
+  for (const ObjectInput& object : objects) urls.insert(object.file.get_name());
+  return urls;
+}
+
+/// Any user can create a relation with that name, so this checks the columns that are read.
+Result<std::vector<std::string>> list_readable_ledgers(SqlClient& client) {
+  const char* sql =
+      "SELECT nspname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = "
+      "relnamespace JOIN pg_catalog.pg_attribute ON attrelid = c.oid WHERE relname = "
+      "'fenceline_imported_files' AND relkind = 'r' AND (attname = 'table_oid' AND atttypid = 20 "
+      "OR attname = 'url' AND atttypid = 25 OR attname = 'imported_at' AND atttypid = 1184) "
+      "GROUP BY nspname, c.oid HAVING count(*) = 3 AND has_table_privilege(c.oid, 'SELECT')";
+  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {}));
+  std::vector<std::string> names;
+  for (const std::vector<std::string>& row : rows)
+    names.push_back(quote_identifier(row.at(0)) + ".fenceline_imported_files");
+  return names;
+}
+
+}  // namespace
 
 Result<ImportLedger> ImportLedger::open(SqlClient& client, const std::string& quoted_table_name) {
-  ASSIGN_OR_RETURN(const std::string schema, client.fetch_schema_name(quoted_table_name));
   ImportLedger ledger;
-  ledger.quoted_name_ = quote_identifier(schema) + ".fenceline_imported_files";
-  ledger.quoted_table_name_ = quoted_table_name;
+  ASSIGN_OR_RETURN(ledger.target_, ImportTarget::describe(client, quoted_table_name));
+  const ImportTarget& target = ledger.target_;
+  ledger.quoted_name_ = quote_identifier(target.schema) + ".fenceline_imported_files";
+  RETURN_IF_ERROR(ledger.prepare_table(client));
+  ledger.own_condition_ = "table_oid = " + target.oid;
+  if (!ledger.has_identity_columns_) return ledger;
+  // A rename keeps the identity, and a recovered or restored database keeps the name. An entry with
+  // neither is of a former holder of the OID, and so is each older one.
   ASSIGN_OR_RETURN(
       const auto rows,
-      client.fetch_rows("SELECT $1::text::regclass::oid, to_regclass($2::text) IS NULL",
-                        {quoted_table_name, ledger.quoted_name_}));
-  ledger.table_oid_ = rows.at(0).at(0);
-  // IF NOT EXISTS alone would need the privilege to create tables.
-  if (rows.at(0).at(1) == "t") {
-    RETURN_IF_ERROR(client.execute(fmt::format(
-        "CREATE TABLE IF NOT EXISTS {} (table_oid bigint, url text, entity_tag text NOT NULL, "
-        "imported_at timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (table_oid, url))",
-        ledger.quoted_name_)));
+      client.fetch_rows(fmt::format("SELECT max(imported_at) FROM {} WHERE table_oid = {} AND "
+                                    "table_name <> $1 AND table_identity <> $2",
+                                    ledger.quoted_name_, target.oid),
+                        {target.name, target.identity}));
+  if (const std::string& time = rows.at(0).at(0); !time.empty()) {
+    ledger.inherited_condition_ =
+        fmt::format("{} AND imported_at <= {}", ledger.own_condition_, quote_literal(time));
+    ledger.own_condition_ += " AND imported_at > " + quote_literal(time);
   }
   return ledger;
 }
 
-Status ImportLedger::remove_imported_objects(SqlClient& client,
-                                             std::vector<ObjectInput>& objects) const {
-  const std::string selection =
-      fmt::format("FROM {} WHERE table_oid = {}", quoted_name_, table_oid_);
-  ASSIGN_OR_RETURN(auto rows, client.fetch_rows("SELECT url, entity_tag " + selection, {}));
+Status ImportLedger::prepare_table(SqlClient& client) {
+  const char* sql =
+      "SELECT attname IS NOT NULL, pg_has_role(relowner, 'USAGE') FROM pg_catalog.pg_class c LEFT "
+      "JOIN pg_catalog.pg_attribute ON attrelid = c.oid AND attname = 'table_identity' WHERE c.oid "
+      "= to_regclass($1::text)";
+  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {quoted_name_}));
+  has_identity_columns_ = true;
+  // IF NOT EXISTS alone would need the privilege to create tables.
+  if (rows.empty()) {
+    return client.execute(fmt::format(
+        "CREATE TABLE IF NOT EXISTS {} (table_oid bigint, url text, entity_tag text NOT NULL, "
+        "imported_at timestamptz NOT NULL DEFAULT now(), table_name text, table_identity text, "
+        "PRIMARY KEY (table_oid, url))",
+        quoted_name_));
+  }
+  if (rows[0].at(0) == "t") return {};
+  has_identity_columns_ = rows[0].at(1) == "t";
+  if (!has_identity_columns_) return {};
+  return client.execute(fmt::format(
+      "ALTER TABLE {} ADD IF NOT EXISTS table_name text, ADD IF NOT EXISTS table_identity text",
+      quoted_name_));
+}
+
+Result<std::map<std::string, std::string>> ImportLedger::fetch_entity_tags(
+    SqlClient& client, const std::string& condition) const {
+  ASSIGN_OR_RETURN(
+      auto rows,
+      client.fetch_rows(
+          fmt::format("SELECT url, entity_tag FROM {} WHERE {}", quoted_name_, condition), {}));
   std::map<std::string, std::string> entity_tags;
   for (std::vector<std::string>& row : rows)
     entity_tags[std::move(row.at(0))] = std::move(row.at(1));
+  return entity_tags;
+}
+
+Status ImportLedger::remove_imported_objects(SqlClient& client, std::vector<ObjectInput>& objects) {
+  RETURN_IF_ERROR(check_inherited_entries(client, objects));
+  if (target_.is_partition()) {
+    ASSIGN_OR_RETURN(parent_entity_tags_,
+                     fetch_entity_tags(client, "table_oid = " + target_.stored_oid));
+  }
+  ASSIGN_OR_RETURN(const auto entity_tags, fetch_entity_tags(client, own_condition_));
   for (const auto& [file, entity_tag] : objects) {
     const auto entry = entity_tags.find(file.get_name());
-    if (entry == entity_tags.end() || entry->second == entity_tag) continue;
-    return make_error(
-        ErrorCode::kDataException,
-        "{}: the object has changed since its import; to import it again, first delete "
-        "its rows from {}, and its entry from {}",
-        entry->first, quoted_table_name_, quoted_name_);
+    if (entry != entity_tags.end() && entry->second != entity_tag)
+      return make_change_error(entry->first);
   }
   const auto is_imported = [&](const ObjectInput& object) {
     return entity_tags.contains(object.file.get_name());
   };
   const std::size_t imported_count = std::erase_if(objects, is_imported);
-  // The catalog needs no privilege on the table, and its count is exact.
-  ASSIGN_OR_RETURN(
-      rows,
-      client.fetch_rows("SELECT 1 FROM pg_catalog.pg_class WHERE oid = $1::oid AND reltuples > 0",
-                        {table_oid_}));
-  if (!rows.empty()) return check_other_tables(client, objects);
-  if (imported_count == 0) return {};
-  return make_error(ErrorCode::kDataException,
-                    "some of these objects were imported into {}, but it has no rows; to import "
-                    "them again, run DELETE {}",
-                    quoted_table_name_, selection);
+  // Only a later count includes the rows of every entry that was read.
+  ASSIGN_OR_RETURN(const ImportTarget current, ImportTarget::describe(client, target_.quoted_name));
+  if (!current.has_rows) {
+    if (imported_count == 0) return {};
+    return make_error(ErrorCode::kDataException,
+                      "some of these objects were imported into {}, but it has no rows; to import "
+                      "them again, run DELETE FROM {} WHERE {}",
+                      target_.quoted_name, quoted_name_, own_condition_);
+  }
+  ASSIGN_OR_RETURN(const std::vector<ForeignEntry> entries, fetch_foreign_entries(client, objects));
+  if (entries.empty()) return {};
+  // No table had the rows of these objects before their oldest entry.
+  ASSIGN_OR_RETURN(const bool lacks_rows,
+                   has_only_own_batches(client, entries.front().imported_at));
+  if (lacks_rows) return {};
+  return make_foreign_entry_error(entries);
 }
 
-Status ImportLedger::check_other_tables(SqlClient& client,
-                                        std::span<const ObjectInput> objects) const {
-  if (objects.empty()) return {};
-  std::set<std::string> urls;
-  for (const ObjectInput& object : objects) urls.insert(object.file.get_name());
-  const std::string sql = fmt::format(
-      "SELECT url, table_oid FROM {0} WHERE url BETWEEN $1 AND $2 AND "
-      "NOT EXISTS (SELECT 1 FROM {0} WHERE table_oid = {1})",
-      quoted_name_, table_oid_);
-  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {*urls.begin(), *urls.rbegin()}));
-  for (const std::vector<std::string>& row : rows) {
-    if (!urls.contains(row.at(0))) continue;
-    return make_error(
-        ErrorCode::kDataException,
-        "{0}: the object was imported into another table, from which {1} may have its rows; if it "
-        "lacks them, see docs/import-export.md; if it has them, run INSERT INTO {2} SELECT {3}, "
-        "url, entity_tag, imported_at FROM {2} WHERE table_oid = {4} ON CONFLICT DO NOTHING",
-        row.at(0), quoted_table_name_, quoted_name_, table_oid_, row.at(1));
+Status ImportLedger::check_inherited_entries(SqlClient& client,
+                                             std::span<const ObjectInput> objects) const {
+  if (inherited_condition_.empty()) return {};
+  ASSIGN_OR_RETURN(const auto entity_tags, fetch_entity_tags(client, inherited_condition_));
+  for (const ObjectInput& object : objects) {
+    if (!entity_tags.contains(object.file.get_name())) continue;
+    return make_error(ErrorCode::kDataException,
+                      "{}: the object was imported into another table, which had the OID that {} "
+                      "has now; to give that table's entries an unused OID, run UPDATE {} SET "
+                      "table_oid = (SELECT max(table_oid) + 4294967296 FROM {}) WHERE {}",
+                      object.file.get_name().string(), target_.quoted_name, quoted_name_,
+                      quoted_name_, inherited_condition_);
   }
   return {};
 }
 
-Result<std::vector<InputFile>> ImportLedger::insert_entries(
+Result<std::vector<ImportLedger::ForeignEntry>> ImportLedger::fetch_foreign_entries(
     SqlClient& client, std::span<const ObjectInput> objects) const {
+  std::vector<ForeignEntry> entries;
+  if (objects.empty()) return entries;
+  const std::set<std::string> urls = list_urls(objects);
+  ASSIGN_OR_RETURN(const std::vector<std::string> ledger_names, list_readable_ledgers(client));
+  for (const std::string& ledger_name : ledger_names) {
+    const std::string sql = fmt::format(
+        "SELECT url, table_oid, imported_at, (extract(epoch FROM imported_at) * 1000000)::bigint "
+        "FROM {} WHERE url BETWEEN $1 AND $2 AND NOT ({}) AND imported_at < 'infinity' AND "
+        "imported_at > coalesce((SELECT imported_at FROM {} WHERE {} AND url = ''), '-infinity')",
+        ledger_name, ledger_name == quoted_name_ ? own_condition_ : "false", quoted_name_,
+        own_condition_);
+    ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {*urls.begin(), *urls.rbegin()}));
+    for (const std::vector<std::string>& row : rows) {
+      if (urls.contains(row.at(0)))
+        entries.emplace_back(row[0], row[1], row[2], std::stoll(row[3]), ledger_name);
+    }
+  }
+  std::ranges::stable_sort(entries, {}, &ForeignEntry::microseconds);
+  return entries;
+}
+
+Result<bool> ImportLedger::has_only_own_batches(SqlClient& client, const std::string& since) const {
+  ASSIGN_OR_RETURN(const RowHistory history, RowHistory::fetch(client, target_, since));
+  if (history.has_other_commits) return false;
+  if (history.copy_count > 0) {
+    if (!has_identity_columns_) return false;
+    // The entries of a batch share one time. Those that a user has copied have no identity.
+    const std::string sql = fmt::format(
+        "SELECT count(DISTINCT imported_at) FROM {} WHERE {} AND table_identity = {} AND "
+        "imported_at >= {}",
+        quoted_name_, own_condition_, quote_literal(target_.identity),
+        quote_literal(history.start_time));
+    ASSIGN_OR_RETURN(const std::uint64_t batch_count, client.fetch_integer(sql));
+    if (batch_count < history.copy_count) return false;
+  }
+  if (history.starts_empty) return true;
+  return has_history_since(client, target_, since);
+}
+
+std::unexpected<Error> ImportLedger::make_foreign_entry_error(
+    std::span<const ForeignEntry> entries) const {
+  const ForeignEntry& first = entries.front();
+  std::set<std::string> urls;
+  for (const ForeignEntry& entry : entries) {
+    if (entry.table_oid == first.table_oid && entry.quoted_ledger_name == first.quoted_ledger_name)
+      urls.insert(entry.url);
+  }
+  return make_error(
+      ErrorCode::kDataException,
+      "{}: {} objects, this one among them, were imported into another table, from which {} may "
+      "have their rows; if it lacks them, see docs/import-export.md; if it has them all, run "
+      "INSERT INTO {} (table_oid, url, entity_tag) SELECT {}, url, entity_tag FROM {} WHERE "
+      "table_oid = {} AND url BETWEEN {} AND {} ON CONFLICT DO NOTHING",
+      first.url, urls.size(), target_.quoted_name, quoted_name_, target_.oid,
+      first.quoted_ledger_name, first.table_oid, quote_literal(*urls.begin()),
+      quote_literal(*urls.rbegin()));
+}
+
+std::unexpected<Error> ImportLedger::make_change_error(std::string_view url) const {
+  return make_error(ErrorCode::kDataException,
+                    "{}: the object has changed since its import; to import it again, first delete "
+                    "its rows from {}, and its entry from {}",
+                    url, target_.quoted_name, quoted_name_);
+}
+
+Result<std::set<std::string>> ImportLedger::write_entries(SqlClient& client,
+                                                          std::span<const ObjectInput> objects,
+                                                          bool is_for_parent,
+                                                          std::string_view conflict_action) const {
   std::vector<std::string> parameters;
+  if (has_identity_columns_)
+    parameters = {is_for_parent ? target_.stored_name : target_.name, target_.identity};
   std::vector<std::string> tuples;
   for (const auto& [file, entity_tag] : objects) {
     parameters.insert(parameters.end(), {file.get_name().string(), entity_tag});
-    tuples.push_back(
-        fmt::format("({}, ${}, ${})", table_oid_, parameters.size() - 1, parameters.size()));
+    tuples.push_back(fmt::format(
+        "({}, ${}, ${}{})", is_for_parent ? target_.stored_oid : target_.oid, parameters.size() - 1,
+        parameters.size(), has_identity_columns_ ? ", $1, $2" : ""));
   }
   const std::string sql = fmt::format(
-      "INSERT INTO {} (table_oid, url, entity_tag) VALUES {} ON CONFLICT (table_oid, url) DO "
-      "NOTHING RETURNING url",
-      quoted_name_, fmt::join(tuples, ", "));
+      "INSERT INTO {} (table_oid, url, entity_tag{}) VALUES {} ON CONFLICT (table_oid, url) DO {} "
+      "RETURNING url",
+      quoted_name_, has_identity_columns_ ? ", table_name, table_identity" : "",
+      fmt::join(tuples, ", "), conflict_action);
   ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, parameters));
-  std::vector<InputFile> files;
-  for (const ObjectInput& object : objects) {
-    if (std::ranges::contains(rows, std::vector{object.file.get_name().string()}))
-      files.push_back(object.file);
+  return rows | std::views::join | std::ranges::to<std::set>();
+}
+
+Result<std::vector<ObjectInput>> ImportLedger::insert_entries(
+    SqlClient& client, std::span<const ObjectInput> objects) const {
+  ASSIGN_OR_RETURN(const std::set<std::string> urls,
+                   write_entries(client, objects, /*is_for_parent=*/false, "NOTHING"));
+  std::map<std::string, std::string> entity_tags;
+  if (urls.size() < objects.size()) {
+    ASSIGN_OR_RETURN(entity_tags, fetch_entity_tags(client, own_condition_));
   }
-  return files;
+  std::vector<ObjectInput> inserted_objects;
+  for (const ObjectInput& object : objects) {
+    const std::string url = object.file.get_name();
+    if (urls.contains(url)) {
+      inserted_objects.push_back(object);
+    } else if (entity_tags[url] != object.entity_tag) {
+      return make_change_error(url);
+    }
+  }
+  if (!target_.is_partition() || inserted_objects.empty()) return inserted_objects;
+  // The parent gets these rows too, and its keys exclude a concurrent import into it.
+  ASSIGN_OR_RETURN(const std::set<std::string> parent_urls,
+                   write_entries(client, inserted_objects, /*is_for_parent=*/true, "NOTHING"));
+  for (const std::string& url : urls) {
+    if (parent_urls.contains(url) || parent_entity_tags_.contains(url)) continue;
+    return make_error(ErrorCode::kDataException,
+                      "{}: another import has meanwhile loaded the object into the parent of {}",
+                      url, target_.quoted_name);
+  }
+  return inserted_objects;
+}
+
+Status ImportLedger::replace_entries(SqlClient& client,
+                                     std::span<const ObjectInput> objects) const {
+  RETURN_IF_ERROR(check_inherited_entries(client, objects));
+  ASSIGN_OR_RETURN(
+      const auto privileges,
+      client.fetch_rows("SELECT has_table_privilege($1::text, 'UPDATE')", {quoted_name_}));
+  // An entry that keeps its former entity tag makes a later import refuse the object.
+  const std::string_view action =
+      privileges.at(0).at(0) == "t" ? "UPDATE SET entity_tag = excluded.entity_tag" : "NOTHING";
+  for (const auto chunk : objects | std::views::chunk(kMaxStatementEntryCount))
+    RETURN_IF_ERROR(write_entries(client, chunk, /*is_for_parent=*/false, action));
+  return {};
 }
 
 Status ImportLedger::check_table_identity(SqlClient& client) const {
   ASSIGN_OR_RETURN(const auto rows,
-                   client.fetch_rows("SELECT $1::text::regclass::oid", {quoted_table_name_}));
-  if (rows.at(0).at(0) == table_oid_) return {};
+                   client.fetch_rows("SELECT $1::text::regclass::oid", {target_.quoted_name}));
+  if (rows.at(0).at(0) == target_.oid) return {};
   return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                     "another table has replaced {} during the import; earlier batches are in the "
                     "former table",
-                    quoted_table_name_);
+                    target_.quoted_name);
+}
+
+Status ImportLedger::check_moved_rows(SqlClient& client,
+                                      std::span<const ObjectInput> objects) const {
+  ASSIGN_OR_RETURN(const RowHistory history,
+                   RowHistory::fetch(client, target_, target_.start_time));
+  if (!history.has_other_commits) return {};
+  ASSIGN_OR_RETURN(std::vector<ForeignEntry> entries, fetch_foreign_entries(client, objects));
+  // `insert_entries` has written those of the parent.
+  std::erase_if(entries,
+                [&](const ForeignEntry& entry) { return entry.table_oid == target_.stored_oid; });
+  if (entries.empty()) return {};
+  return make_foreign_entry_error(entries);
 }
 
 }  // namespace fenceline::transfer

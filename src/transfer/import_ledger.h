@@ -1,41 +1,89 @@
 #pragma once
 
+#include <map>
+#include <set>
+
+#include "transfer/import_target.h"
 #include "transfer/object_input.h"
-#include "transfer/sql_client.h"
 
 namespace fenceline::transfer {
 
-/// One table's entries in `fenceline_imported_files`, an ordinary table in its schema. Immutable.
+/// One table's entries in `fenceline_imported_files`, an ordinary table in its schema. The const
+/// functions are thread-safe.
 ///
 /// Invariant: an object has an entry exactly if its rows were committed, because one transaction
 /// writes both.
 ///
 /// Race: an attempt begins while an earlier one, whose outcome is unknown, can still commit. Both
 /// insert the same primary key, so at most one of them loads the object.
+///
+/// Entries stay when rows move to another table, and an OID can pass to another table. An object
+/// that has only a *foreign* entry therefore loads only with a proof that this table lacks its
+/// rows.
 class ImportLedger {
  public:
   /// Creates `fenceline_imported_files` if it is absent.
   static Result<ImportLedger> open(SqlClient& client, const std::string& quoted_table_name);
 
+  const ImportTarget& get_target() const { return target_; }
+
   /// Removes the objects that have an entry. Fails if one had another content then, or if the table
-  /// has lost all their rows, or may have the rows of the others.
+  /// has lost all their rows, or may have the rows of the others. No transaction may be open.
   [[nodiscard]] Status remove_imported_objects(SqlClient& client,
-                                               std::vector<ObjectInput>& objects) const;
-  /// Inserts the missing entries of `objects` in the open transaction, and returns their files.
-  Result<std::vector<InputFile>> insert_entries(SqlClient& client,
-                                                std::span<const ObjectInput> objects) const;
+                                               std::vector<ObjectInput>& objects);
+  /// Inserts the missing entries of `objects` in the open transaction, and returns their objects.
+  /// Fails if another entry has another entity tag.
+  Result<std::vector<ObjectInput>> insert_entries(SqlClient& client,
+                                                  std::span<const ObjectInput> objects) const;
+  /// Records, in the open transaction, that `objects` replace the rows of a partition.
+  [[nodiscard]] Status replace_entries(SqlClient& client,
+                                       std::span<const ObjectInput> objects) const;
   /// Fails if the name now refers to another table. The open transaction must have locked it.
   [[nodiscard]] Status check_table_identity(SqlClient& client) const;
+  /// Fails if the table can have received the rows of `objects` from another one since `open`.
+  [[nodiscard]] Status check_moved_rows(SqlClient& client,
+                                        std::span<const ObjectInput> objects) const;
 
  private:
-  /// Fails if this table has no entry, and another table, from which it may have its rows, has one
-  /// for any of `objects`.
-  [[nodiscard]] Status check_other_tables(SqlClient& client,
-                                          std::span<const ObjectInput> objects) const;
+  struct ForeignEntry {
+    std::string url;
+    std::string table_oid;
+    /// The text of a timestamptz, and its value.
+    std::string imported_at;
+    std::int64_t microseconds = 0;
+    std::string quoted_ledger_name;
+  };
 
+  [[nodiscard]] Status prepare_table(SqlClient& client);
+  /// Returns the entity tag of each URL that has an entry with `condition`.
+  Result<std::map<std::string, std::string>> fetch_entity_tags(SqlClient& client,
+                                                               const std::string& condition) const;
+  /// Returns the URLs of the rows that the statement has written.
+  Result<std::set<std::string>> write_entries(SqlClient& client,
+                                              std::span<const ObjectInput> objects,
+                                              bool is_for_parent,
+                                              std::string_view conflict_action) const;
+  /// Fails if an entry that the table has inherited with its OID has the key of one of `objects`.
+  [[nodiscard]] Status check_inherited_entries(SqlClient& client,
+                                               std::span<const ObjectInput> objects) const;
+  /// Searches every ledger that the user may read. Omits the entries that are older than the
+  /// table's entry with an empty URL. The oldest comes first.
+  Result<std::vector<ForeignEntry>> fetch_foreign_entries(
+      SqlClient& client, std::span<const ObjectInput> objects) const;
+  /// Whether the history proves that only this table's own batches gave it rows from `since` on.
+  Result<bool> has_only_own_batches(SqlClient& client, const std::string& since) const;
+  std::unexpected<Error> make_foreign_entry_error(std::span<const ForeignEntry> entries) const;
+  std::unexpected<Error> make_change_error(std::string_view url) const;
+
+  ImportTarget target_;
   std::string quoted_name_;
-  std::string quoted_table_name_;
-  std::string table_oid_;
+  /// False for a ledger of release 3, until its owner imports.
+  bool has_identity_columns_ = false;
+  /// The SQL conditions of this table's entries, and of other tables' entries with its OID.
+  std::string own_condition_;
+  std::string inherited_condition_;
+  /// For a partition: the entries of its parent that `remove_imported_objects` has seen.
+  std::map<std::string, std::string> parent_entity_tags_;
 };
 
 }  // namespace fenceline::transfer

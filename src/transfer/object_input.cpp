@@ -3,11 +3,14 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include <atomic>
 #include <map>
+#include <ranges>
 #include <set>
 #include <thread>
 
 #include "common/concurrency.h"
+#include "object_store/store_failure.h"
 #include "transfer/table_formats.h"
 
 namespace fenceline::transfer {
@@ -66,14 +69,17 @@ class BucketLister {
   Result<std::vector<ObjectInput>> list_inputs(const std::string& key) {
     RETURN_IF_ERROR(check_parent_directories(key));
     const bool is_directory = key.empty() || key.ends_with('/');
+    std::optional<ListedObject> named_object;
     if (!is_directory) {
       ASSIGN_OR_RETURN(const ListingPage page,
                        run_to_completion(bucket_->list_page(key, "", make_options())));
       if (!page.objects.empty() && page.objects.front().key == key) {
         RETURN_IF_ERROR(check_object_url(format_url(key)));
-        return std::vector{make_input(page.objects.front())};
+        named_object = page.objects.front();
       }
     }
+    // An empty object can be the marker of the directory with its name.
+    if (named_object && named_object->size > 0) return std::vector{make_input(*named_object)};
     const std::string prefix = is_directory ? key : key + '/';
     ASSIGN_OR_RETURN(const auto objects,
                      run_to_completion(bucket_->list_objects(prefix, "", make_options())));
@@ -83,6 +89,7 @@ class BucketLister {
       if (is_data_file(std::string_view(object.key).substr(prefix.size()), object.size))
         inputs.push_back(make_input(object));
     }
+    if (inputs.empty() && named_object) inputs.push_back(make_input(*named_object));
     if (inputs.empty())
       return make_error(ErrorCode::kIoError,
                         "no object has this key, and no data file is below it");
@@ -109,14 +116,25 @@ class BucketLister {
         prefixes.push_back(key.substr(0, size) + prefix);
     }
     const auto start_check = [&](std::size_t index) { return check_keys(prefixes[index]); };
-    return run_to_completion(
-        run_concurrently(prefixes.size(), kMaxConcurrentListings, start_check));
+    const bool had_denial = has_denial_;
+    RETURN_IF_ERROR(
+        run_to_completion(run_concurrently(prefixes.size(), kMaxConcurrentListings, start_check)));
+    if (has_denial_ && !had_denial) {
+      fmt::print(stderr,
+                 "fenceline: warning: the store denies a listing above {}, so import cannot detect "
+                 "the log of a table format there\n",
+                 format_url(key));
+    }
+    return {};
   }
 
   Task<Status> check_keys(std::string prefix) {
     const auto objects = co_await bucket_->list_objects(std::move(prefix), "", make_options());
     // A policy can restrict listings to the named directory.
-    if (!objects && objects.error().code == ErrorCode::kAccessDenied) co_return Status();
+    if (!objects && is_policy_denial(objects.error())) {
+      has_denial_ = true;
+      co_return Status();
+    }
     if (!objects) co_return std::unexpected(objects.error());
     for (const ListedObject& object : *objects)
       CO_RETURN_IF_ERROR(check_object_url(format_url(object.key)));
@@ -126,6 +144,7 @@ class BucketLister {
   std::string url_;
   std::shared_ptr<ObjectStore> bucket_;
   std::set<std::string> checked_directories_;
+  std::atomic<bool> has_denial_ = false;
 };
 
 Result<std::vector<ObjectInput>> list_url(std::string_view url, const ObjectInputOptions& options,
@@ -168,6 +187,10 @@ Result<std::vector<ObjectInput>> list_object_inputs(std::span<const std::filesys
     }
   }
   return inputs;
+}
+
+std::vector<InputFile> list_object_files(std::span<const ObjectInput> objects) {
+  return objects | std::views::transform(&ObjectInput::file) | std::ranges::to<std::vector>();
 }
 
 }  // namespace fenceline::transfer

@@ -27,4 +27,6 @@ struct ObjectInput {
 Result<std::vector<ObjectInput>> list_object_inputs(std::span<const std::filesystem::path> urls,
                                                     const ObjectInputOptions& options);
 
+std::vector<InputFile> list_object_files(std::span<const ObjectInput> objects);
+
 }  // namespace fenceline::transfer

@@ -117,12 +117,14 @@ class BatchImport {
         run_to_completion(acquire_permit(runs_alone ? job_count_ : 1, no_interruption));
     ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request_.dsn));
     RETURN_IF_ERROR(client.execute("BEGIN ISOLATION LEVEL READ COMMITTED"));
-    ASSIGN_OR_RETURN(const std::vector<InputFile> files, ledger_.insert_entries(client, batch));
-    if (!files.empty()) {
+    ASSIGN_OR_RETURN(const std::vector<ObjectInput> objects, ledger_.insert_entries(client, batch));
+    if (!objects.empty()) {
+      const std::vector<InputFile> files = list_object_files(objects);
       ASSIGN_OR_RETURN(
           const std::uint64_t row_count,
           load_files(client, quote_table_name(request_.table), files, request_.options, progress_));
       RETURN_IF_ERROR(ledger_.check_table_identity(client));
+      RETURN_IF_ERROR(ledger_.check_moved_rows(client, objects));
       outcome = {files.size(), row_count};
       // An entry implies that the table has had rows.
       if (row_count == 0 && files.size() == batch.size()) return {};
@@ -183,14 +185,10 @@ Result<ImportSummary> import_in_batches(const ImportRequest& request,
   ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
   // On a replica, this fails at once.
   RETURN_IF_ERROR(client.execute("BEGIN READ WRITE; ROLLBACK"));
-  ASSIGN_OR_RETURN(const ImportLedger ledger, ImportLedger::open(client, table));
+  ASSIGN_OR_RETURN(ImportLedger ledger, ImportLedger::open(client, table));
   RETURN_IF_ERROR(ledger.remove_imported_objects(client, objects));
-  ASSIGN_OR_RETURN(
-      const auto partitioned_tables,
-      client.fetch_rows(
-          "SELECT 1 FROM pg_catalog.pg_class WHERE oid = $1::text::regclass AND relkind = 'p'",
-          {table}));
-  BatchImport batches(request, ledger, objects, partitioned_tables.empty() ? 1 : request.job_count);
+  BatchImport batches(request, ledger, objects,
+                      ledger.get_target().has_several_partitions ? request.job_count : 1);
   ASSIGN_OR_RETURN(ImportSummary summary, batches.run_jobs());
   summary.skipped_file_count += file_count - objects.size();
   return summary;

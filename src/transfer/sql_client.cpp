@@ -114,6 +114,10 @@ std::string quote_identifier(std::string_view name) {
   return fmt::format("\"{}\"", absl::StrReplaceAll(name, {{"\"", "\"\""}}));
 }
 
+std::string quote_literal(std::string_view text) {
+  return fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", "''"}}));
+}
+
 std::string quote_table_name(std::string_view name) {
   const std::size_t dot = name.find('.');
   if (dot == std::string_view::npos) return quote_identifier(name);
@@ -235,6 +239,19 @@ Result<std::vector<TableColumn>> SqlClient::describe_table(const std::string& qu
   return columns;
 }
 
+Result<std::vector<TableColumn>> SqlClient::describe_query(const std::string& sql) {
+  PGconn* connection = connection_.get();
+  ASSIGN_OR_RETURN(const QueryResult result,
+                   check_result(connection, PQexec(connection, (sql + " LIMIT 0").c_str())));
+  std::vector<TableColumn> columns;
+  for (int index = 0; index < PQnfields(result.get()); ++index) {
+    TableColumn& column = columns.emplace_back(PQfname(result.get(), index));
+    if (const std::optional<DataType> type = find_type_by_oid(PQftype(result.get(), index)))
+      column.type = apply_type_modifier(*type, PQfmod(result.get(), index));
+  }
+  return columns;
+}
+
 Status SqlClient::start_copy(const std::string& quoted_name, std::span<const TableColumn> columns) {
   const auto names =
       columns | std::views::transform(&TableColumn::name) | std::views::transform(quote_identifier);
@@ -289,7 +306,7 @@ Result<std::uint64_t> SqlClient::receive_copy(
   return std::stoull(PQcmdTuples(result.get()));
 }
 
-Result<std::uint64_t> SqlClient::receive_rows(const std::string& quoted_name,
+Result<std::uint64_t> SqlClient::receive_rows(const std::string& source,
                                               std::span<const TableColumn> columns,
                                               const RowConsumer& consume_rows) {
   std::vector<ColumnVector> rows = make_column_vectors(columns);
@@ -304,7 +321,7 @@ Result<std::uint64_t> SqlClient::receive_rows(const std::string& quoted_name,
   };
   ASSIGN_OR_RETURN(
       const std::uint64_t row_count,
-      receive_copy(fmt::format("COPY {} TO STDOUT (FORMAT binary)", quoted_name), add_message));
+      receive_copy(fmt::format("COPY {} TO STDOUT (FORMAT binary)", source), add_message));
   RETURN_IF_ERROR(consume_rows(std::move(rows)));
   return row_count;
 }

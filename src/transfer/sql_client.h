@@ -26,12 +26,15 @@ using RowConsumer = std::function<Status(std::vector<ColumnVector>)>;
 
 /// Quotes `name`, so that SQL reads it as one identifier.
 std::string quote_identifier(std::string_view name);
+/// Quotes `text` as an SQL string constant.
+std::string quote_literal(std::string_view text);
 /// Quotes each part of TABLE or SCHEMA.TABLE.
 std::string quote_table_name(std::string_view name);
 
-/// A blocking libpq connection. Destroying it rolls back the open transaction. After an error it
-/// may only be destroyed. Errors: kConnectionFailure; kSerializationFailure if the server's error
-/// says that a retry on the primary may succeed; kDataException for its other errors.
+/// A blocking libpq connection. Destroying it rolls back the open transaction. After an error in a
+/// transaction or a COPY, it may only be destroyed. Errors: kConnectionFailure;
+/// kSerializationFailure if the server's error says that a retry on the primary may succeed;
+/// kDataException for its other errors.
 class SqlClient {
  public:
   /// libpq's environment variables supply what `dsn` omits.
@@ -48,6 +51,8 @@ class SqlClient {
   /// Errors: kCommitOutcomeUnknown if the transaction may have committed.
   [[nodiscard]] Status commit();
   Result<std::vector<TableColumn>> describe_table(const std::string& quoted_name);
+  /// Returns the result columns of the query `sql`. A type that is not built in is `DataType()`.
+  Result<std::vector<TableColumn>> describe_query(const std::string& sql);
   /// Returns the schema of the table `quoted_name`, without quotes.
   Result<std::string> fetch_schema_name(const std::string& quoted_name);
   /// Creates a table like `quoted_source`. An identity column becomes one whose default takes the
@@ -64,9 +69,9 @@ class SqlClient {
   /// Runs the COPY TO STDOUT statement `sql`, and returns its row count.
   Result<std::uint64_t> receive_copy(const std::string& sql,
                                      const std::function<Status(std::string_view)>& consume_data);
-  /// Streams a table that has `columns` in batches of bounded size, and returns its row count. The
-  /// last batch, which may be empty, is always passed.
-  Result<std::uint64_t> receive_rows(const std::string& quoted_name,
+  /// Streams a table, or a query in parentheses, that has `columns` in batches of bounded size, and
+  /// returns its row count. The last batch, which may be empty, is always passed.
+  Result<std::uint64_t> receive_rows(const std::string& source,
                                      std::span<const TableColumn> columns,
                                      const RowConsumer& consume_rows);
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <arrow/array.h>
 #include <arrow/record_batch.h>
+#include <fmt/ranges.h>
 #include <parquet/arrow/writer.h>
 
 #include <future>
@@ -12,6 +13,7 @@
 #include "transfer/arrow_conversion.h"
 #include "transfer/arrow_status.h"
 #include "transfer/csv_dialect.h"
+#include "transfer/csv_record.h"
 #include "transfer/output_file.h"
 #include "transfer/progress_bar.h"
 #include "transfer/spreadsheet_format.h"
@@ -42,10 +44,55 @@ Status replace_file_prefix(const std::string& path, std::int64_t old_size,
                     path);
 }
 
+struct CopySource {
+  /// A table, or a query in parentheses.
+  std::string sql;
+  std::vector<TableColumn> columns;
+};
+
+/// Returns the columns that `COPY table` writes, which omit the generated ones. Only the end of its
+/// connection stops a COPY after the header, so this opens another one.
+Result<std::vector<std::string>> fetch_copied_column_names(const std::string& dsn,
+                                                           const std::string& table) {
+  ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(dsn));
+  std::vector<CsvField> fields;
+  const auto read_header = [&](std::string_view record) -> Status {
+    parse_csv_record(record, {}, fields);
+    return make_error(ErrorCode::kBadCopyFileFormat, "the server sent a malformed COPY header");
+  };
+  const Result<std::uint64_t> result = client.receive_copy(
+      fmt::format("COPY {} TO STDOUT (FORMAT csv, HEADER)", table), read_header);
+  if (!result && fields.empty()) return std::unexpected(result.error());
+  return fields | std::views::transform(&CsvField::text) | std::ranges::to<std::vector>();
+}
+
+/// Under `fenceline.as_of`, the catalogs still describe today's columns and types.
+Result<CopySource> describe_past_table(SqlClient& client, const std::string& dsn,
+                                       const std::string& table) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, fetch_copied_column_names(dsn, table));
+  auto expressions =
+      names | std::views::transform(quote_identifier) | std::ranges::to<std::vector>();
+  const auto format_query = [&] {
+    return fmt::format("SELECT {} FROM {}", fmt::join(expressions, ", "), table);
+  };
+  ASSIGN_OR_RETURN(std::vector<TableColumn> columns, client.describe_query(format_query()));
+  for (const auto& [column, expression] : std::views::zip(columns, expressions)) {
+    if (is_column_type(column.type)) continue;
+    // An enum or an array, which every format writes as text.
+    column.type = DataType{TypeId::kText};
+    expression = fmt::format("{0}::text AS {0}", expression);
+  }
+  return CopySource{fmt::format("({})", format_query()), std::move(columns)};
+}
+
 /// Starts a transaction in which a COPY fails if the columns change after their description.
-Result<std::vector<TableColumn>> pin_columns(SqlClient& client, const std::string& table) {
+Result<CopySource> pin_columns(SqlClient& client, const std::string& dsn,
+                               const std::string& table) {
   RETURN_IF_ERROR(client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ"));
-  return client.describe_table(table);
+  ASSIGN_OR_RETURN(const auto position, client.fetch_rows("SHOW fenceline.as_of", {}));
+  if (!position.at(0).at(0).empty()) return describe_past_table(client, dsn, table);
+  ASSIGN_OR_RETURN(std::vector<TableColumn> columns, client.describe_table(table));
+  return CopySource{table, std::move(columns)};
 }
 
 /// Passes the header and each row, as one record of COPY's CSV format, to `write_record`.
@@ -59,11 +106,10 @@ Result<std::uint64_t> receive_csv(SqlClient& client, const std::string& table, a
                              });
 }
 
-Result<std::uint64_t> write_spreadsheet(SqlClient& client, const std::string& table,
+Result<std::uint64_t> write_spreadsheet(SqlClient& client, const CopySource& source,
                                         const OutputStream& output) {
-  ASSIGN_OR_RETURN(const std::vector<TableColumn> columns, pin_columns(client, table));
-  SpreadsheetFormatter formatter(columns);
-  return receive_csv(client, table, [&](std::string_view record) {
+  SpreadsheetFormatter formatter(source.columns);
+  return receive_csv(client, source.sql, [&](std::string_view record) {
     return from_arrow(output->Write(formatter.format_record(record)));
   });
 }
@@ -103,14 +149,13 @@ Result<std::shared_ptr<arrow::RecordBatch>> make_record_batch(std::span<const Ta
   return arrow::RecordBatch::Make(arrow::schema(fields), std::ssize(rows.front()), arrays);
 }
 
-Result<std::uint64_t> write_parquet(SqlClient& client, const std::string& table,
+Result<std::uint64_t> write_parquet(SqlClient& client, const CopySource& source,
                                     const OutputStream& output) {
-  ASSIGN_OR_RETURN(const std::vector<TableColumn> columns, pin_columns(client, table));
   ProgressBar progress_bar;
   std::uint64_t row_count = 0;
   std::unique_ptr<parquet::arrow::FileWriter> writer;
   const auto write_rows = [&](const std::vector<ColumnVector>& rows) -> Status {
-    ASSIGN_OR_RETURN(const auto batch, make_record_batch(columns, rows));
+    ASSIGN_OR_RETURN(const auto batch, make_record_batch(source.columns, rows));
     if (!writer) {
       const auto properties = parquet::WriterProperties::Builder()
                                   .compression(arrow::Compression::ZSTD)
@@ -135,7 +180,7 @@ Result<std::uint64_t> write_parquet(SqlClient& client, const std::string& table,
     pending_write = std::async(std::launch::async, write_rows, std::move(rows));
     return {};
   };
-  RETURN_IF_ERROR(client.receive_rows(table, columns, start_write));
+  RETURN_IF_ERROR(client.receive_rows(source.sql, source.columns, start_write));
   RETURN_IF_ERROR(pending_write.get());
   RETURN_IF_ERROR(from_arrow(writer->Close()));
   return row_count;
@@ -157,9 +202,11 @@ Result<std::uint64_t> export_table(const ExportRequest& request) {
                               const std::string& path) -> Result<std::uint64_t> {
     ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
     const std::string table = quote_table_name(request.table);
-    if (extension == ".parquet") return write_parquet(client, table, output);
-    if (request.is_for_spreadsheet) return write_spreadsheet(client, table, output);
-    return write_csv(client, table, output, path);
+    if (extension == ".csv" && !request.is_for_spreadsheet)
+      return write_csv(client, table, output, path);
+    ASSIGN_OR_RETURN(const CopySource source, pin_columns(client, request.dsn, table));
+    if (request.is_for_spreadsheet) return write_spreadsheet(client, source, output);
+    return write_parquet(client, source, output);
   };
   std::uint64_t row_count = 0;
   const auto write_content = [&](const OutputStream& output, const std::string& path) -> Status {

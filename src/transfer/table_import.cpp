@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <random>
-#include <ranges>
 
 #include "transfer/file_loader.h"
+#include "transfer/import_ledger.h"
 #include "transfer/object_input.h"
 #include "transfer/resumable_import.h"
 
@@ -45,12 +45,18 @@ Result<std::uint64_t> replace_partition(SqlClient& client, const ImportRequest& 
   return replaced_row_count;
 }
 
+/// `objects` is empty for local files, and otherwise has one element for each of `inputs`.
 Result<ImportSummary> import_in_one_transaction(const ImportRequest& request,
-                                                std::span<const InputFile> inputs) {
+                                                std::span<const InputFile> inputs,
+                                                std::span<const ObjectInput> objects = {}) {
   ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
   const std::string table = quote_table_name(request.table);
   const bool replaces_partition = !request.partition.empty();
   std::string target = table;
+  std::optional<ImportLedger> ledger;
+  if (!objects.empty()) {
+    ASSIGN_OR_RETURN(ledger, ImportLedger::open(client, table));
+  }
   RETURN_IF_ERROR(client.execute("BEGIN"));
   if (replaces_partition) {
     ASSIGN_OR_RETURN(target, make_staging_table_name(client, table));
@@ -60,10 +66,13 @@ Result<ImportSummary> import_in_one_transaction(const ImportRequest& request,
   ImportProgress progress(sum_sizes(inputs));
   ASSIGN_OR_RETURN(summary.row_count,
                    load_files(client, target, inputs, request.options, progress));
+  // A batch also locks its entries before the table.
+  if (ledger) RETURN_IF_ERROR(ledger->replace_entries(client, objects));
   if (replaces_partition) {
     ASSIGN_OR_RETURN(summary.replaced_row_count,
                      replace_partition(client, request, target, summary.row_count));
   }
+  if (ledger) RETURN_IF_ERROR(ledger->check_table_identity(client));
   RETURN_IF_ERROR(client.commit());
   return summary;
 }
@@ -79,8 +88,7 @@ Result<ImportSummary> import_files(const ImportRequest& request) {
   ASSIGN_OR_RETURN(std::vector<ObjectInput> objects,
                    list_object_inputs(request.paths, request.objects));
   if (request.partition.empty()) return import_in_batches(request, std::move(objects));
-  return import_in_one_transaction(request, objects | std::views::transform(&ObjectInput::file) |
-                                                std::ranges::to<std::vector>());
+  return import_in_one_transaction(request, list_object_files(objects), objects);
 }
 
 }  // namespace fenceline::transfer

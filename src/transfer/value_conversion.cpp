@@ -3,7 +3,9 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "schema/array_text.h"
 #include "schema/datetime_text.h"
 #include "transfer/csv_notation.h"
 #include "transfer/csv_record.h"
@@ -13,20 +15,69 @@ namespace {
 
 using enum TypeId;
 
-bool has_fraction_of_microsecond(std::string_view text) {
-  constexpr std::size_t kMicrosecondDigitCount = 6;
-  const std::size_t point = text.rfind('.');
-  if (point == std::string_view::npos) return false;
-  std::string_view digits = text.substr(point + 1);
-  digits = digits.substr(0, digits.find_first_not_of("0123456789"));
-  return digits.find_first_not_of('0', kMicrosecondDigitCount) != std::string_view::npos;
+/// `suffix` follows a number in the text of an interval. Longer units are multiples of a day.
+std::int64_t get_unit_microseconds(std::string_view suffix) {
+  const std::string unit = absl::AsciiStrToLower(absl::StripLeadingAsciiWhitespace(suffix));
+  if (unit.starts_with('u') || unit.starts_with("micro")) return 1;
+  if (unit.starts_with("ms") || unit.starts_with("millis")) return 1000;
+  if (unit.starts_with('h')) return kMicrosecondsPerHour;
+  if (unit.starts_with('m') && !unit.starts_with("mon")) return kMicrosecondsPerMinute;
+  return unit.find_first_of("cdmwy") == 0 ? kMicrosecondsPerDay : kMicrosecondsPerSecond;
 }
 
-/// `text` is valid input for a date. Excludes YYYY-MM-DD and words such as `infinity`.
-bool may_have_time_or_offset(std::string_view text) {
-  if (text.find_first_not_of("0123456789-") == std::string_view::npos)
+bool has_fraction_of_microsecond(TypeId id, std::string_view text) {
+  for (std::size_t point = 0; (point = text.find('.')) != std::string_view::npos;) {
+    text.remove_prefix(point + 1);
+    const std::string_view digits = text.substr(0, text.find_first_not_of("0123456789"));
+    const std::int64_t unit = id == kInterval ? get_unit_microseconds(text.substr(digits.size()))
+                                              : kMicrosecondsPerSecond;
+    // Multiplies the fraction by `unit`, from its last digit on.
+    std::int64_t carry = 0;
+    for (const char digit : digits | std::views::reverse) {
+      carry += (digit - '0') * unit;
+      if (carry % 10 != 0) return true;
+      carry /= 10;
+    }
+  }
+  return false;
+}
+
+/// `text` is valid input for type `id`. Excludes YYYY-MM-DD, HH:MM:SS and words such as `infinity`.
+bool may_have_time_or_offset(TypeId id, std::string_view text) {
+  if (id == kTime && text.find_first_not_of("0123456789:.") == std::string_view::npos) return false;
+  if (id != kTime && text.find_first_not_of("0123456789-") == std::string_view::npos)
     return std::ranges::count(text, '-') != 2;
   return text.find_first_of("0123456789") != std::string_view::npos;
+}
+
+/// Fails if type `id` drops a part of `text`, which is valid input for it.
+Status check_discarded_parts(TypeId id, std::string_view text, const FormatOptions& options) {
+  const DataType type{id};
+  if (has_fraction_of_microsecond(id, text)) {
+    return make_error(ErrorCode::kDatetimeFieldOverflow,
+                      "type {} would discard the fraction of a microsecond of {:?}", type, text);
+  }
+  if (id == kTimestampTz || id == kInterval || !may_have_time_or_offset(id, text)) return {};
+
+  const bool lacks_date = id == kTime && !parse_datetime(kTimestamp, text, options);
+  const std::string dated_text = fmt::format("{}{}", lacks_date ? "2000-01-01 " : "", text);
+  ASSIGN_OR_RETURN(const std::int64_t local_time, parse_datetime(kTimestamp, dated_text, options));
+  Int128 stored_time = local_time;
+  if (id == kDate) {
+    ASSIGN_OR_RETURN(const std::int64_t days, parse_datetime(kDate, text, options));
+    stored_time = Int128{days} * kMicrosecondsPerDay;
+  }
+  const auto check_instant = [&](const absl::TimeZone& time_zone) -> Status {
+    ASSIGN_OR_RETURN(const std::int64_t instant,
+                     parse_datetime(kTimestampTz, dated_text, {time_zone}));
+    if (stored_time == local_time && instant == convert_local_to_utc(local_time, time_zone))
+      return {};
+    return make_error(ErrorCode::kInvalidDatetimeFormat,
+                      "type {} would discard the {}UTC offset of {:?}", type,
+                      id == kDate ? "time of day or " : "", text);
+  };
+  if (options.time_zone != absl::UTCTimeZone()) RETURN_IF_ERROR(check_instant(options.time_zone));
+  return check_instant(absl::UTCTimeZone());
 }
 
 }  // namespace
@@ -57,30 +108,15 @@ Status append_text_value(ColumnVector& output, const DataType& type, std::string
     const std::size_t end = text.find_last_not_of('0');
     if (end != std::string_view::npos && text[end] == '.') text = text.substr(0, end);
   }
-  if ((is_datetime_type(get_scalar_id(type)) || type == DataType{kTime}) &&
-      has_fraction_of_microsecond(text)) {
-    return make_error(ErrorCode::kDatetimeFieldOverflow,
-                      "type {} would discard the fraction of a microsecond of {:?}", type, text);
-  }
+  const TypeId id = type.id;
   RETURN_IF_ERROR(append_parsed_text(output, type, text, options));
-  if ((get_scalar_id(type) != kDate && get_scalar_id(type) != kTimestamp) ||
-      !may_have_time_or_offset(text))
-    return {};
-
-  const Int128 local_time =
-      Int128{output.integers.back()} * (get_scalar_id(type) == kDate ? kMicrosecondsPerDay : 1);
-  ASSIGN_OR_RETURN(const std::int64_t written_time, parse_datetime(kTimestamp, text, options));
-  const auto check_instant = [&](const absl::TimeZone& time_zone) -> Status {
-    ASSIGN_OR_RETURN(const std::int64_t instant, parse_datetime(kTimestampTz, text, {time_zone}));
-    if (written_time == local_time &&
-        instant == convert_local_to_utc(static_cast<std::int64_t>(local_time), time_zone))
-      return {};
-    return make_error(ErrorCode::kInvalidDatetimeFormat,
-                      "type {} would discard the {}UTC offset of {:?}", type,
-                      get_scalar_id(type) == kDate ? "time of day or " : "", text);
-  };
-  if (options.time_zone != absl::UTCTimeZone()) RETURN_IF_ERROR(check_instant(options.time_zone));
-  return check_instant(absl::UTCTimeZone());
+  if (!is_datetime_type(id) && id != kTime && id != kInterval) return {};
+  if (!type.is_array) return check_discarded_parts(id, text, options);
+  ASSIGN_OR_RETURN(const std::vector<ArrayElement> elements, split_array_text(text));
+  for (const ArrayElement& element : elements) {
+    if (element) RETURN_IF_ERROR(check_discarded_parts(id, *element, options));
+  }
+  return {};
 }
 
 bool is_valid_in_any_notation(const DataType& type, std::string_view text) {

@@ -29,6 +29,7 @@ struct EngineServices {
   PoolCommands pool_commands;
   /// Null outside a server.
   ActivityRegistry* activity = nullptr;
+  IncarnationId incarnation;
 };
 
 /// The general path: plans every SELECT, INSERT, UPDATE and DELETE, and runs it in embedded DuckDB

@@ -1,6 +1,7 @@
 """Fixtures for tests that import into a table of their own."""
 
 import pytest
+from support.object_source import ObjectSource
 from support.transfer import run_transfer_command
 
 
@@ -24,3 +25,15 @@ def run_import(cluster, database, tmp_path):
         return result.stderr if result.returncode else rows
 
     return run
+
+
+@pytest.fixture
+def source(cluster, database):
+    if cluster.store:
+        cluster.store.set_listing_delay(0)
+    # Without a primary key, nothing else prevents a duplicate.
+    database.execute(
+        "CREATE TABLE target (month int, id int) PARTITION BY LIST (month);"
+        + "".join(f"ALTER TABLE target ADD PARTITION p{n} FOR VALUES IN ({n});" for n in (1, 2, 3))
+    )
+    return ObjectSource(cluster, database)

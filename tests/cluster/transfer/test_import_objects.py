@@ -1,64 +1,12 @@
 """`fenceline import s3://...` loads each object once, whatever fails."""
 
 import gzip
-import subprocess
-import uuid
 
 import pytest
-from support.cluster import ENVIRONMENT
-from support.programs import BIN_DIRECTORY
+from support.object_source import MONTH_FILES, MONTH_ROWS
 from support.rewriting_proxy import start_rewriting_proxy
-from support.store_emulator import BUCKET, create_s3_client
 from support.transfer import run_duckdb
 from support.waiting import wait_until
-
-MONTH_FILES = {f"month={month}/part-0.csv": f"id\n{month}\n{month}\n" for month in (1, 2, 3)}
-MONTH_ROWS = [(month, month) for month in (1, 1, 2, 2, 3, 3)]
-
-
-class ObjectSource:
-    """A new directory in the cluster's bucket, which is imported into the table `target`."""
-
-    def __init__(self, cluster, database):
-        self.cluster = cluster
-        self.database = database
-        self.prefix = f"{uuid.uuid4().hex}/"
-        self.url = f"s3://{BUCKET}/{self.prefix}"
-        self.client = create_s3_client(cluster.store_status["endpoint"])
-
-    def write_objects(self, contents):
-        for name, content in contents.items():
-            self.client.put_object(Bucket=BUCKET, Key=self.prefix + name, Body=content)
-
-    def start_import(self, *arguments, key="", dsn=None, table="target"):
-        command = [BIN_DIRECTORY / "fenceline", "import", f"--table={table}", "--listing-delay=0s"]
-        command += ["--endpoint", self.cluster.store_status["endpoint"]]
-        command += ["--dsn", dsn or self.cluster.primary_dsn, self.url + key, *arguments]
-        return subprocess.Popen(
-            command, env=ENVIRONMENT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-        )
-
-    def run_import(self, *arguments, exit_status=0, **options):
-        """Returns the output."""
-        with self.start_import(*arguments, **options) as process:
-            output = process.communicate()[0]
-        assert process.returncode == exit_status, output
-        return output
-
-    def read_rows(self):
-        return self.database.execute("TABLE target ORDER BY 1, 2").fetchall()
-
-
-@pytest.fixture
-def source(cluster, database):
-    if cluster.store:
-        cluster.store.set_listing_delay(0)
-    # Without a primary key, nothing else prevents a duplicate.
-    database.execute(
-        "CREATE TABLE target (month int, id int) PARTITION BY LIST (month);"
-        + "".join(f"ALTER TABLE target ADD PARTITION p{n} FOR VALUES IN ({n});" for n in (1, 2, 3))
-    )
-    return ObjectSource(cluster, database)
 
 
 def test_imports_each_data_file_once(source, tmp_path):

@@ -138,6 +138,10 @@ void add_replica_rows(const ExecutionState& state, ViewRows& rows) {
   }
 }
 
+void add_incarnation_rows(const ExecutionState& state, ViewRows& rows) {
+  rows.add_row({{"incarnation_id", fmt::format("{:016x}", state.services.incarnation.value)}});
+}
+
 /// Such a view does not load the definition of every table.
 SystemView omit_catalog_objects(SystemView view) {
   view.needs_catalog_objects = false;
@@ -182,6 +186,8 @@ std::vector<SystemView> declare_fenceline_views() {
                                         "lag_commit_count int8, oldest_pinned_lsn int8, zone text, "
                                         "sql_address text, lag_seconds float8",
                                         add_replica_rows)),
+      omit_catalog_objects(declare_view({"fenceline", "incarnation"}, 0, "incarnation_id text",
+                                        add_incarnation_rows)),
   };
 }
 

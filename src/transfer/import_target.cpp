@@ -1,0 +1,88 @@
+#include "transfer/import_target.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+namespace fenceline::transfer {
+namespace {
+
+constexpr auto kOperationsWithoutNewRows = std::to_array<std::string_view>(
+    {"MAINTENANCE", "DELETE", "CREATE INDEX", "DROP INDEX", "COMMENT", "GRANT", "REVOKE"});
+
+}  // namespace
+
+Result<ImportTarget> ImportTarget::describe(SqlClient& client, const std::string& quoted_name) {
+  // The catalogs need no privilege on the table, and their row counts are exact.
+  const char* sql =
+      "SELECT nspname, c.relname, c.oid, s.relname, s.oid, incarnation_id || '/' || table_id, "
+      "now(), row_count > 0, partition_count > 1 "
+      "FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace "
+      "LEFT JOIN pg_catalog.pg_inherits ON inhrelid = c.oid "
+      "JOIN pg_catalog.pg_class s ON s.oid = coalesce(inhparent, c.oid) "
+      "JOIN fenceline.tables ON schema_name = nspname AND table_name = s.relname "
+      "CROSS JOIN fenceline.incarnation WHERE c.oid = $1::text::regclass";
+  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {quoted_name}));
+  if (rows.empty()) return make_error(ErrorCode::kUndefinedTable, "{} is no table", quoted_name);
+  const std::vector<std::string>& row = rows.front();
+  ImportTarget target{.quoted_name = quoted_name,
+                      .schema = row[0],
+                      .name = row[1],
+                      .oid = row[2],
+                      .stored_name = row[3],
+                      .stored_oid = row[4],
+                      .identity = row[5],
+                      .start_time = row[6],
+                      .has_rows = row[7] == "t",
+                      .has_several_partitions = row[8] == "t"};
+  if (!target.is_partition()) return target;
+  ASSIGN_OR_RETURN(
+      const auto filled_partitions,
+      client.fetch_rows("SELECT 1 FROM fenceline.partitions WHERE schema_name = $1 "
+                        "AND table_name = $2 AND partition_name = $3 AND row_count > 0",
+                        {target.schema, target.stored_name, target.name}));
+  target.has_rows = !filled_partitions.empty();
+  target.has_several_partitions = false;
+  return target;
+}
+
+Result<RowHistory> RowHistory::fetch(SqlClient& client, const ImportTarget& target,
+                                     const std::string& since) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      client.fetch_rows("SELECT lsn, committed_at, operation, partition_name, rows_after = 0 FROM "
+                        "fenceline.history WHERE schema_name = $1 AND table_name = $2 AND "
+                        "committed_at >= $3 ORDER BY lsn, rows_after",
+                        {target.schema, target.stored_name, since}));
+  RowHistory history{since};
+  std::set<std::string> copy_lsns;
+  for (const std::vector<std::string>& row : rows) {
+    const std::string& operation = row[2];
+    const std::string& partition_name = row[3];
+    const bool concerns_all_rows = partition_name.empty() || target.is_partition();
+    if (target.is_partition() && !partition_name.empty() && partition_name != target.name) continue;
+    if (row[4] == "t") {
+      if (!concerns_all_rows) continue;
+      history = {.start_time = row[1], .starts_empty = true};
+      copy_lsns.clear();
+    } else if (operation == "COPY") {
+      copy_lsns.insert(row[0]);
+    } else if (!std::ranges::contains(kOperationsWithoutNewRows, operation)) {
+      history.has_other_commits = true;
+    }
+  }
+  history.copy_count = copy_lsns.size();
+  return history;
+}
+
+Result<bool> has_history_since(SqlClient& client, const ImportTarget& target,
+                               const std::string& since) {
+  const auto rows = client.fetch_rows(
+      fmt::format("SELECT * FROM {}.{} FOR SYSTEM_TIME AS OF $1::timestamptz LIMIT 0",
+                  quote_identifier(target.schema), quote_identifier(target.stored_name)),
+      {since});
+  if (rows || rows.error().code == ErrorCode::kDataException) return rows.has_value();
+  return std::unexpected(rows.error());
+}
+
+}  // namespace fenceline::transfer

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "transfer/sql_client.h"
+
+namespace fenceline::transfer {
+
+/// The table of an import, as the catalogs described it at `start_time`.
+struct ImportTarget {
+  static Result<ImportTarget> describe(SqlClient& client, const std::string& quoted_name);
+
+  bool is_partition() const { return stored_oid != oid; }
+
+  std::string quoted_name;
+  std::string schema;
+  std::string name;
+  std::string oid;
+  /// Those of the parent of a partition, or else `name` and `oid`.
+  std::string stored_name;
+  std::string stored_oid;
+  /// The database's incarnation and the stored table's ID. Unlike an OID, no other table gets it.
+  std::string identity;
+  /// The text of a timestamptz on the server's clock.
+  std::string start_time;
+  bool has_rows = false;
+  bool has_several_partitions = false;
+};
+
+/// What `fenceline.history` shows of the commits that can have given a table rows.
+struct RowHistory {
+  /// Summarizes the commits from `since` on, or from a later moment at which the table was empty.
+  static Result<RowHistory> fetch(SqlClient& client, const ImportTarget& target,
+                                  const std::string& since);
+
+  /// The text of a timestamptz: `since`, or that later moment.
+  std::string start_time;
+  bool starts_empty = false;
+  /// The commits whose only command was COPY, as in a batch of an import.
+  std::size_t copy_count = 0;
+  /// Whether there is any other, such as an INSERT, an EXCHANGE PARTITION or a RESTORE.
+  bool has_other_commits = false;
+};
+
+/// Whether `RowHistory::fetch` sees every commit from `since` on. It does not if the user may not
+/// read the table, or if that part of the history has expired. No transaction may be open.
+Result<bool> has_history_since(SqlClient& client, const ImportTarget& target,
+                               const std::string& since);
+
+}  // namespace fenceline::transfer
