@@ -232,7 +232,7 @@ def check_refused_commands(store, old_bin_directory):
         command = [old_bin_directory / "fenceline", name, *get_store_arguments(store)]
         result = subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True)
         assert result.returncode == 1
-        assert "format_version=3" in result.stderr
+        assert "format_version=4" in result.stderr
 
 
 def check_paused_servers(deployment, old_bin_directory):
@@ -322,7 +322,7 @@ def check_upgrade(deployment, old_bin_directory, stop_signal):
                 kill_upgrading_candidates(deployment)
             for name in deployment.hosts:
                 deployment.start_server(name, BIN_DIRECTORY)
-            check_refused_start(deployment, old_bin_directory, "format_version=3")
+            check_refused_start(deployment, old_bin_directory, "format_version=4")
             workload.wait_for_progress()
         finally:
             workload.is_stopped.set()

@@ -9,6 +9,7 @@ from faults.deployment import KEY_PREFIX
 from support.waiting import wait_until
 
 LOG_KEYS = f"{KEY_PREFIX}log/*"
+COMMIT_RECORD_TYPE = 2
 OBJECT_KEYS = f"{KEY_PREFIX}objects/*"
 # For tests in which a takeover would hide what is tested.
 LONG_LEASE = "--lease-period=20s"
@@ -36,10 +37,9 @@ def list_slot_keys(store):
 
 
 def add_commit_fault(store, action, **fields):
-    """Affects the COMMIT slot of the next change, which follows its INTENT slot."""
-    prefix, _, index = list_slot_keys(store)[-1].rpartition("/")
-    key = f"{prefix}/{int(index, 16) + 2:0{len(index)}x}"
-    return store.add_fault(action, method="PUT", key=key, access_key="candidate-1", **fields)
+    """Affects each write of the next slot that has a COMMIT record."""
+    selection = {"method": "PUT", "key": LOG_KEYS, "access_key": "candidate-1"}
+    return store.add_fault(action, record_type=COMMIT_RECORD_TYPE, **selection, **fields)
 
 
 def wait_for_truncation(store):
@@ -97,5 +97,5 @@ def wait_for_collection(deployment):
 
 
 def wait_for_idle_log(deployment):
-    """Waits until the collector has logged its last round, so the next slot is a change's."""
+    """Waits until the collector has deleted all garbage."""
     wait_until(lambda: (read_verification(deployment) or {}).get("awaiting_collection") == 0)

@@ -219,7 +219,7 @@ def test_write_whose_reply_is_lost_takes_effect_once(start_workload, key):
 
 
 def prepare_isolated_commit(workload):
-    """Returns a writer, and an exchange whose records will be the next two slots."""
+    """Returns a writer, and an exchange that no earlier garbage accompanies."""
     writer = workload.create_writer()
     workload.start_readers(["replica-1"], uses_consistency_settings=False)
     plan = prepare_exchange(writer)

@@ -1161,13 +1161,13 @@ def test_loss_of_the_users_cannot_be_accepted(start_database):
 def test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged(start_database):
     database = start_database()
     backup = take_backup(database)
-    last_slot = int(max(database.deployment.list_keys("log/")).removeprefix("log/"), 16)
-    commit_key, next_key = (f"log/{last_slot + offset:016x}" for offset in (2, 3))
     hold = add_commit_fault(database.store, "hold_after")
     read_fault = database.store.add_fault(
-        "error", method="GET", key=KEY_PREFIX + commit_key, access_key=database.primary.name
+        "error", method="GET", key=LOG_KEYS, access_key=database.primary.name
     )
     insertion = run_in_background(database.insert_notes, [10])
+    commit_slot = int(wait_for_fault(database.store, hold)["last_request"].rpartition("/")[2], 16)
+    commit_key, next_key = (f"log/{commit_slot + offset:016x}" for offset in (0, 1))
     slot = wait_until(lambda: database.read_objects([commit_key]))
     # Neither the lease nor a read of the log's end may stop the primary first.
     for key in ("lease", next_key):

@@ -267,3 +267,18 @@ def test_default_secrets_exclude_other_users(emulator, path):
             ["/bin/bash", "-c", script], input=request, text=True, user=user_id, cwd="/", env={}
         )
         assert ("serves other users only if" in response) == (user_id != 0)
+
+
+def test_rule_selects_the_first_slot_with_a_record_type(emulator, client):
+    def encode_slot(*record_types):
+        records = b"".join(b"\x3a\x02\x08" + bytes([type_]) for type_ in record_types)
+        return b"FLSL\0\4" + records + bytes(8)
+
+    fault_id = emulator.admin.add_fault("error", method="PUT", record_type=2)
+    put_object(client, "log/1", encode_slot(5))
+    put_object(client, "log/2", encode_slot(1))
+    for _ in range(2):
+        with pytest.raises(ClientError):
+            put_object(client, "log/3", encode_slot(5, 2))
+    put_object(client, "log/4", encode_slot(2))
+    assert emulator.admin.get_fault(fault_id)["injected"] == 2

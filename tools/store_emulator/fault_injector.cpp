@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <fnmatch.h>
+#include <google/protobuf/unknown_field_set.h>
 
 #include <algorithm>
 
@@ -21,9 +22,9 @@ constexpr std::array<std::string_view, 11> kActionNames = {"error",
                                                            "non_atomic_preconditions",
                                                            "fail_delete_key"};
 
-constexpr std::array<std::string_view, 11> kFieldNames = {
+constexpr std::array<std::string_view, 12> kFieldNames = {
     "action", "key",   "method", "access_key", "probability", "seed",
-    "skip",   "count", "status", "code",       "delay_ms"};
+    "skip",   "count", "status", "code",       "delay_ms",    "record_type"};
 
 /// Throws nlohmann::json::exception if a field has the wrong type.
 Result<FaultRule> parse_rule(const nlohmann::json& specification) {
@@ -62,7 +63,37 @@ Result<FaultRule> parse_rule(const nlohmann::json& specification) {
   if (specification.contains("delay_ms")) {
     rule.delay = std::chrono::milliseconds(specification.at("delay_ms").get<std::uint32_t>());
   }
+  if (specification.contains("record_type"))
+    rule.record_type = specification.at("record_type").get<std::uint64_t>();
   return rule;
+}
+
+/// Whether `body` is a `LogSlot` of src/log/log_format.proto with a record of `record_type`.
+bool has_log_record(std::string_view body, std::uint64_t record_type) {
+  using google::protobuf::UnknownField;
+  constexpr std::size_t kHeaderSize = 6;
+  constexpr std::size_t kChecksumSize = 8;
+  constexpr int kRecordsField = 7;
+  constexpr int kTypeField = 1;
+  google::protobuf::UnknownFieldSet slot;
+  if (!body.starts_with("FLSL") || body.size() < kHeaderSize + kChecksumSize ||
+      !slot.ParseFromString(body.substr(kHeaderSize, body.size() - kHeaderSize - kChecksumSize))) {
+    return false;
+  }
+  for (int index = 0; index < slot.field_count(); ++index) {
+    const UnknownField& field = slot.field(index);
+    google::protobuf::UnknownFieldSet record;
+    if (field.number() != kRecordsField || field.type() != UnknownField::TYPE_LENGTH_DELIMITED ||
+        !record.ParseFromString(field.length_delimited()) || record.empty()) {
+      continue;
+    }
+    const UnknownField& type = record.field(0);
+    if (type.number() == kTypeField && type.type() == UnknownField::TYPE_VARINT &&
+        type.varint() == record_type) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool matches_pattern(const std::string& pattern, const std::string& text) {
@@ -85,7 +116,8 @@ const FaultRule* InjectedFaults::find_rule(FaultAction action) const {
 }
 
 bool FaultInjector::InstalledRule::try_inject(Method method, std::span<const std::string> keys,
-                                              const std::string& access_key) {
+                                              const std::string& access_key,
+                                              std::string_view body) {
   const std::string method_name(get_method_name(method));
   if (!matches_pattern(rule->method_pattern, method_name) ||
       !matches_pattern(rule->access_key_pattern, access_key)) {
@@ -93,8 +125,12 @@ bool FaultInjector::InstalledRule::try_inject(Method method, std::span<const std
   }
   const auto key = std::ranges::find_if(
       keys, [&](const std::string& text) { return matches_pattern(rule->key_pattern, text); });
-  if (key == keys.end() || ++match_count <= rule->skip_count ||
-      injection_count >= rule->injection_limit ||
+  if (key == keys.end()) return false;
+  if (rule->record_type) {
+    if (slot_key.empty() && has_log_record(body, *rule->record_type)) slot_key = *key;
+    if (*key != slot_key) return false;
+  }
+  if (++match_count <= rule->skip_count || injection_count >= rule->injection_limit ||
       !std::bernoulli_distribution(rule->probability)(generator)) {
     return false;
   }
@@ -137,13 +173,13 @@ nlohmann::json FaultInjector::describe_rules() const {
   return result;
 }
 
-InjectedFaults FaultInjector::select_faults(const S3Request& request,
-                                            const std::string& access_key) {
+InjectedFaults FaultInjector::select_faults(const S3Request& request, const std::string& access_key,
+                                            std::string_view body) {
   InjectedFaults faults;
   const std::lock_guard lock(mutex_);
   for (auto& [id, installed] : rules_) {
     if (installed.rule->action != FaultAction::kFailDeleteKey &&
-        installed.try_inject(request.method, request.subject_keys, access_key)) {
+        installed.try_inject(request.method, request.subject_keys, access_key, body)) {
       faults.add_rule(installed.rule);
     }
   }
@@ -154,7 +190,7 @@ bool FaultInjector::should_fail_deletion(const std::string& key, const std::stri
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(rules_, [&](auto& entry) {
     return entry.second.rule->action == FaultAction::kFailDeleteKey &&
-           entry.second.try_inject(Method::kDelete, {&key, 1}, access_key);
+           entry.second.try_inject(Method::kDelete, {&key, 1}, access_key, {});
   });
 }
 

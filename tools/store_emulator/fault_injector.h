@@ -31,6 +31,8 @@ struct FaultRule {
   std::string key_pattern;
   std::string method_pattern;
   std::string access_key_pattern;
+  /// Restricts the rule to the key of the first log slot that has a record of this type.
+  std::optional<std::uint64_t> record_type;
   double probability = 1;
   /// The number of matching requests that pass before the first injection.
   std::uint64_t skip_count = 0;
@@ -69,7 +71,8 @@ class FaultInjector {
   /// Returns the specification and the counters of each rule, by ID.
   nlohmann::json describe_rules() const;
 
-  InjectedFaults select_faults(const S3Request& request, const std::string& access_key);
+  InjectedFaults select_faults(const S3Request& request, const std::string& access_key,
+                               std::string_view body);
   /// Applies the kFailDeleteKey rules to one key of DeleteObjects.
   bool should_fail_deletion(const std::string& key, const std::string& access_key);
 
@@ -81,9 +84,11 @@ class FaultInjector {
     std::uint64_t match_count = 0;
     std::uint64_t injection_count = 0;
     std::string last_request;
+    /// The key that `FaultRule::record_type` has selected, or empty.
+    std::string slot_key;
 
-    bool try_inject(Method method, std::span<const std::string> keys,
-                    const std::string& access_key);
+    bool try_inject(Method method, std::span<const std::string> keys, const std::string& access_key,
+                    std::string_view body);
   };
 
   mutable std::mutex mutex_;

@@ -138,7 +138,8 @@ Task<HttpReply> handle_s3_request(EmulatorState& state, HttpRequest& message,
   if (admission) {
     RequestContext context{std::move(target), *std::move(request),
                            std::string(authorization.access_key)};
-    context.faults = state.faults.select_faults(context.request, context.access_key);
+    context.faults =
+        state.faults.select_faults(context.request, context.access_key, message.body());
     reply = co_await execute_with_faults(state, message, std::move(context));
   } else {
     reply = make_error_reply(admission.error());
