@@ -34,6 +34,15 @@ Task<Status> create_object(ObjectStore& target, std::string key, SharedBytes byt
       "the backup has another {}; if `fenceline reincarnate` was interrupted, run it again", key);
 }
 
+/// Rewrites an object in the present format, which the programs of earlier releases refuse.
+Task<Status> replace_object(ObjectStore& target, std::string_view key, const ObjectContent& stored,
+                            SharedBytes bytes) {
+  const WriteCondition condition = make_swap_condition(stored.entity_tag);
+  CO_RETURN_IF_ERROR(co_await target.write_object(std::string(key), std::move(bytes), condition,
+                                                  make_backup_request_options()));
+  co_return Status();
+}
+
 Task<Status> copy_fence(ObjectReader& source, ObjectStore& target, std::string key) {
   CO_ASSIGN_OR_RETURN(const ObjectContent fence, co_await read_if_present(source, key));
   // No table needs it, and `verify` reports it for both.
@@ -75,6 +84,22 @@ Task<Result<BackupLog>> BackupLog::open_log(ObjectStore& target, proto::Lease so
   if (!lease.is_backup()) co_return make_refusal("--to holds a database, or a promoted backup");
   if (lease.incarnation() != source_lease.incarnation())
     co_return make_refusal("--to holds the backup of another database or incarnation");
+  if (lease.format_version() > kFormatVersion) {
+    co_return make_error(ErrorCode::kUnsupportedFormatVersion,
+                         "--to has format_version={}; upgrade this program first",
+                         lease.format_version());
+  }
+  if (is_present(stored_identity)) {
+    CO_ASSIGN_OR_RETURN(const DatabaseIdentity identity, decode_identity(stored_identity.bytes));
+    if (identity.has_earlier_format && identity.is_backup) {
+      CO_RETURN_IF_ERROR(co_await replace_object(target, kIdentityKey, stored_identity,
+                                                 encode_identity(identity)));
+    }
+  }
+  if (lease.format_version() < kFormatVersion) {
+    CO_RETURN_IF_ERROR(
+        co_await replace_object(target, kLeaseKey, stored_lease, encode_log_object(lease)));
+  }
   if (!is_present(contents[2])) co_return log;
   CO_ASSIGN_OR_RETURN(FetchedLog fetched, co_await fetch_log(target, lease, nullptr, 0));
   if (fetched.state.incarnation != log.state_.incarnation)

@@ -43,6 +43,8 @@ FIXTURE_QUERIES = {
     "format_2": QUERIES + FORMAT_2_QUERIES,
     "release_2": QUERIES + FORMAT_2_QUERIES + RELEASE_2_QUERIES,
     "release_2_crashed": QUERIES + FORMAT_2_QUERIES + RELEASE_2_QUERIES,
+    "release_3": QUERIES + FORMAT_2_QUERIES + RELEASE_2_QUERIES,
+    "release_3_crashed": QUERIES + FORMAT_2_QUERIES + RELEASE_2_QUERIES,
 }
 
 
@@ -86,7 +88,9 @@ def test_opens_released_format(reference_dsn, tmp_path, name):
                     user.execute("SELECT * FROM days")
 
 
-@pytest.mark.parametrize("name", ["format_1", "release_2", "release_2_crashed"])
+@pytest.mark.parametrize(
+    "name", ["format_1", "release_2", "release_2_crashed", "release_3", "release_3_crashed"]
+)
 def test_first_candidate_upgrades_released_format(reference_dsn, tmp_path, name):
     queries = FIXTURE_QUERIES[name]
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
@@ -107,11 +111,11 @@ def test_first_candidate_upgrades_released_format(reference_dsn, tmp_path, name)
                 with psycopg.connect(replica.dsn) as reader:
                     reader.execute("SET fenceline.read_consistency = 'latest'")
                     assert reader.execute("SELECT count(*) FROM all_types").fetchone() == (100000,)
-                wait_until(lambda: read_object(store, "database/checkpoint")[4:6] == b"\0\3")
+                wait_until(lambda: read_object(store, "database/checkpoint")[4:6] == b"\0\4")
         keys = {"database/identity", *store.admin.list_keys().keys() - old_keys}
         headers = {read_object(store, key)[:6] for key in keys}
         for magic in (b"FLID", b"FLSL", b"FLSN", b"FLTV", b"FLPM", b"FLMA"):
-            assert {header[4:] for header in headers if header.startswith(magic)} == {b"\0\3"}
+            assert {header[4:] for header in headers if header.startswith(magic)} == {b"\0\4"}
 
 
 def test_replica_exits_when_an_earlier_release_writes_the_lease(tmp_path):

@@ -1,10 +1,11 @@
 """Writes and restores databases of released storage formats.
 
 `PYTHONPATH=tests python -m support.format_fixture release_3` runs `release_3.sql`, and writes the
-archives of a stopped and of a crashed primary.
+archives of a stopped primary, of a crashed one, and of a stopped one with its backup.
 """
 
 import io
+import os
 import subprocess
 import sys
 import tarfile
@@ -62,12 +63,22 @@ def kill_during_commit(store, server):
         connection.close()
 
 
+def run_backup(store):
+    """Copies the database to the prefix `backup`."""
+    command = [BIN_DIRECTORY / "fenceline", "backup", *get_store_arguments(store)]
+    target = [f"--to=s3://{BUCKET}/backup", f"--to-endpoint={store.endpoint}"]
+    subprocess.run([*command, *target, "--listing-delay=0s"], env=os.environ | KEYS, check=True)
+
+
 def write_fixture(name, directory):
     with StoreEmulator(BIN_DIRECTORY, directory / "store") as store:
         options = ["--checkpoint-interval=16"]
         with start_candidate(store, directory / "server", *options) as server:
             server.wait_until_ready()
-            run_fixture_script(name.removesuffix("_crashed"), server.dsn)
+            run_fixture_script(name.removesuffix("_crashed").removesuffix("_backup"), server.dsn)
+            if name.endswith("_backup"):
+                store.admin.set_listing_delay(0)
+                run_backup(store)
             if name.endswith("_crashed"):
                 kill_during_commit(store, server)
             else:
@@ -83,6 +94,6 @@ def write_fixture(name, directory):
 
 
 if __name__ == "__main__":
-    for fixture_name in (sys.argv[1], f"{sys.argv[1]}_crashed"):
+    for fixture_name in (sys.argv[1], f"{sys.argv[1]}_crashed", f"{sys.argv[1]}_backup"):
         with tempfile.TemporaryDirectory() as temporary_directory:
             write_fixture(fixture_name, Path(temporary_directory))
