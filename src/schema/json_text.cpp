@@ -24,6 +24,11 @@ std::unexpected<Error> make_syntax_error() {
   return make_error(ErrorCode::kInvalidTextRepresentation, "invalid input syntax for type json");
 }
 
+std::unexpected<Error> make_depth_error() {
+  return make_error(ErrorCode::kStatementTooComplex, "JSON is nested more than {} levels deep",
+                    kMaxJsonDepth);
+}
+
 /// Reads the grammar of RFC 8259. Each `skip` function returns whether its input was valid.
 struct JsonScanner {
   std::size_t skip_any_of(std::string_view characters) {
@@ -82,11 +87,33 @@ struct JsonScanner {
     return accept(end);
   }
 
-  /// The input is valid.
+  /// Skips an array or an object of any depth, and returns that depth. The input is valid.
+  int skip_container() {
+    int depth = 0;
+    int max_depth = 0;
+    do {
+      rest.remove_prefix(std::min(rest.find_first_of("\"[]{}"), rest.size()));
+      if (rest.empty()) break;
+      if (rest.front() == '"') {
+        skip_string();
+        continue;
+      }
+      depth += rest.front() == '[' || rest.front() == '{' ? 1 : -1;
+      max_depth = std::max(max_depth, depth);
+      rest.remove_prefix(1);
+    } while (depth > 0);
+    return max_depth;
+  }
+
+  /// The input is valid, but release 3 can have stored it with more than `kMaxJsonDepth` levels.
   std::string_view take_value() {
     skip_any_of(kWhiteSpace);
     const char* start = rest.begin();
-    skip_value();
+    if (rest.starts_with('[') || rest.starts_with('{')) {
+      skip_container();
+    } else {
+      skip_value();
+    }
     return {start, rest.begin()};
   }
 
@@ -153,9 +180,14 @@ Status validate_json_text(std::string_view text) {
   RETURN_IF_ERROR(validate_text(text));
   JsonScanner input{text};
   if (input.skip_value() && input.rest.find_first_not_of(kWhiteSpace) == text.npos) return {};
-  if (!input.is_too_deep) return make_syntax_error();
-  return make_error(ErrorCode::kStatementTooComplex, "JSON is nested more than {} levels deep",
-                    kMaxJsonDepth);
+  return input.is_too_deep ? make_depth_error() : make_syntax_error();
+}
+
+Status check_json_depth(std::string_view container) {
+  if (std::ssize(container) > 2L * kMaxJsonDepth &&
+      JsonScanner{container}.skip_container() > kMaxJsonDepth)
+    return make_depth_error();
+  return {};
 }
 
 Result<std::string> normalize_jsonb_text(std::string_view text) {

@@ -25,6 +25,8 @@ struct JsonItem {
 /// Errors: kInvalidTextRepresentation; kCharacterNotInRepertoire; kStatementTooComplex beyond
 /// `kMaxJsonDepth`.
 [[nodiscard]] Status validate_json_text(std::string_view text);
+/// `container` is a valid array or object. Errors: kStatementTooComplex beyond `kMaxJsonDepth`.
+[[nodiscard]] Status check_json_depth(std::string_view container);
 /// Returns the output text of the `jsonb` that `text` denotes. Errors: those of
 /// `validate_json_text`, of `unquote_json_string` and of a numeric.
 [[nodiscard]] Result<std::string> normalize_jsonb_text(std::string_view text);

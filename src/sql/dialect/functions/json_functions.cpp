@@ -24,6 +24,10 @@ std::string format_json_timestamp(std::string_view output_text) {
 void add_json_functions(FunctionRegistry& registry) {
   registry.add_internal("pg_json_string", quote_json_string);
   registry.add_internal("pg_json_timestamp", format_json_timestamp);
+  registry.add_internal("pg_json_container", [](std::string_view json) {
+    if (const Status status = check_json_depth(json); !status) throw_error(status.error());
+    return json;
+  });
   // NaN and the infinities are strings.
   registry.add_internal("pg_json_float", [](std::string_view text) {
     return text.ends_with('N') || text.ends_with('y') ? quote_json_string(text) : std::string(text);

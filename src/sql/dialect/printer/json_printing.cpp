@@ -9,10 +9,9 @@ using enum TypeId;
 /// Joins an array of JSON texts, in which NULL stands for `null`. NULL if the array is.
 TypedSql join_elements(std::string_view prefix, std::string_view array_sql,
                        std::string_view separator, std::string_view suffix) {
-  return make_duckdb_cast(
-      fmt::format("'{}' || pg_join(CAST({} AS VARCHAR[]), '{}', 'null') || '{}'", prefix, array_sql,
-                  separator, suffix),
-      kJsonType);
+  return make_sql(kJsonType,
+                  "pg_json_container('{}' || pg_join(CAST({} AS VARCHAR[]), '{}', 'null') || '{}')",
+                  prefix, array_sql, separator, suffix);
 }
 
 std::string make_list(std::span<const TypedSql> values) {
