@@ -3,6 +3,7 @@
 #include "catalog/table_version.pb.h"
 #include "common/concurrency.h"
 #include "common/envelope.h"
+#include "schema/definition_size.h"
 
 namespace fenceline {
 namespace {
@@ -42,8 +43,7 @@ void release_stored_form(ObjectCache& cache, const Extent& extent) {
 }  // namespace
 
 std::size_t TableVersion::get_memory_size() const {
-  std::size_t size =
-      sizeof(TableDefinition) + definition->columns.size() * sizeof(ColumnDefinition);
+  std::size_t size = fenceline::get_memory_size(*definition);
   for (const auto& page : partitions.get_pages())
     size += page->reference ? sizeof(page) : page->get_memory_size();
   return size;

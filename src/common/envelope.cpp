@@ -1,6 +1,9 @@
 #include "common/envelope.h"
 
+#include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/message_lite.h>
+
+#include <utility>
 
 #include "common/assertion.h"
 #include "common/byte_order.h"
@@ -12,6 +15,16 @@ namespace {
 constexpr std::size_t kMagicSize = 4;
 constexpr std::size_t kHeaderSize = kMagicSize + sizeof(std::uint16_t);
 constexpr std::size_t kTrailerSize = sizeof(std::uint64_t);
+/// Release 3 did not limit the nesting of domains, each of which takes two levels.
+constexpr int kMaxMessageDepth = 1000;
+
+bool parse_message(std::string_view bytes, google::protobuf::MessageLite& message) {
+  if (!std::in_range<int>(bytes.size())) return false;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const std::uint8_t*>(bytes.data()),
+                                               static_cast<int>(bytes.size()));
+  input.SetRecursionLimit(kMaxMessageDepth);
+  return message.ParseFromCodedStream(&input) && input.ConsumedEntireMessage();
+}
 
 }  // namespace
 
@@ -43,7 +56,7 @@ Status decode_envelope(const StoredFormat& format, std::string_view bytes,
                       "the server",
                       format.name, version, format.version);
   }
-  if (!message.ParseFromString(content.substr(kHeaderSize))) {
+  if (!parse_message(content.substr(kHeaderSize), message)) {
     return make_error(ErrorCode::kCorruptData, "{} of size={} has a malformed body", format.name,
                       bytes.size());
   }

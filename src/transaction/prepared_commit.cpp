@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/index_summary.h"
+#include "schema/definition_size.h"
 #include "transaction/content_disposal.h"
 
 namespace fenceline {
@@ -14,8 +15,23 @@ bool lacks_index(const TableVersion* version, const MergedSegmentReference& merg
 }
 
 /// Returns `table.current` with the reference of its new version object.
+/// A definition that release 3 stored above the limit can still change without growing.
+Status check_definition_size(const OpenTable& table) {
+  const TableDefinition& definition = *table.current->version->definition;
+  const TableDefinition* base = table.base ? table.base->version->definition.get() : nullptr;
+  if (base == &definition) return {};
+  const std::size_t size = get_expanded_size(definition);
+  if (size <= kMaxDefinitionSize || (base != nullptr && size <= get_expanded_size(*base)))
+    return {};
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "the definition of \"{}\" has size={} with the types of its columns, which "
+                    "exceeds {} MiB",
+                    table.current->entry.name.name, size, kMaxDefinitionSize >> 20);
+}
+
 Task<Result<TableState>> store_version(const OpenTable& table, Uploader& uploader,
                                        ObjectCache& cache) {
+  CO_RETURN_IF_ERROR(check_definition_size(table));
   const TableVersion& version = *table.current->version;
   std::vector<std::shared_ptr<const PartitionPage>> pages;
   for (const auto& page : version.partitions.get_pages()) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "block_storage/manifest.h"
+#include "catalog/table_version.h"
 #include "common/assertion.h"
 #include "common/exceptions.h"
 #include "common/interruptible_wait.h"
@@ -34,6 +36,24 @@ std::size_t get_optional_size(std::size_t upload_size) {
   return upload_size - std::min(upload_size, kMaxRequiredUploadSize);
 }
 
+/// The primary keeps using its decoded form, so only other servers would notice such an object.
+Status check_decodable(const StoredObject& object) {
+  const auto ignore_value = [](const auto&) {};
+  const std::string_view bytes = object.bytes.get_view();
+  Status status;
+  if (object.reference.id.kind == ObjectKind::kTableVersion) {
+    status = decode_table_version(bytes).transform(ignore_value);
+  } else if (object.reference.id.kind == ObjectKind::kPartitionMapPage) {
+    status = decode_partition_page(bytes).transform(ignore_value);
+  } else if (object.reference.id.kind == ObjectKind::kManifest) {
+    status = decode_manifest(object.reference, bytes).transform(ignore_value);
+  }
+  if (status) return {};
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "cannot store a change that other servers could not decode: {}",
+                    status.error().message);
+}
+
 }  // namespace
 
 bool Uploader::reserve_upload_memory(std::size_t size) {
@@ -53,6 +73,7 @@ Task<Result<ObjectReference>> Uploader::add_object(ObjectKind kind, std::string 
   ticket_->has_objects = true;
   const ObjectId id{ticket_->id, static_cast<std::uint32_t>(objects_.size()), kind};
   const StoredObject object = make_stored_object(id, std::move(bytes));
+  CO_RETURN_IF_ERROR(check_decodable(object));
   objects_.push_back(object.reference);
   if (kind == ObjectKind::kManifest) streamed_manifest_size_ += object.bytes.size();
   if (kind < ObjectKind::kManifest ||

@@ -11,6 +11,12 @@ namespace {
 
 /// Every version of a table stores the labels of its columns.
 constexpr std::size_t kMaxLabelCount = 2000;
+/// A domain stores the one that it is based on.
+constexpr std::size_t kMaxDomainDepth = 32;
+
+std::size_t count_domains(const ColumnDefinition& column) {
+  return column.domain == nullptr ? 0 : 1 + count_domains(column.domain->base.value());
+}
 
 /// Reports a name in use as PostgreSQL does for a type.
 template <typename T>
@@ -119,6 +125,9 @@ Task<Status> execute(Environment& environment, const CreateDomain& statement) {
   if (!is_column_type(column.type))
     co_return make_error(ErrorCode::kFeatureNotSupported, "a domain cannot have type {}",
                          column.type);
+  if (count_domains(column) >= kMaxDomainDepth)
+    co_return make_error(ErrorCode::kProgramLimitExceeded,
+                         "domains can be nested at most {} levels deep", kMaxDomainDepth);
   // It would not follow a renamed or dropped sequence.
   if (!list_sequence_names(column.default_expression).empty())
     co_return make_error(

@@ -25,6 +25,7 @@ Bound check_domain_value(Binder& binder, Bound value, const UserType& domain) {
   BoundStatement& statement = binder.statement;
   const std::size_t literal_count = statement.datetime_literals.size();
   const std::size_t type_count = statement.user_types.size();
+  const std::size_t outer_depth = binder.nesting_depth;
   const Bound result = binder.evaluate_once(value, [&](Bound operand) {
     ScopeColumn column{table.columns[0].name, operand};
     ScopeTable row{.columns = {&column, 1}};
@@ -32,8 +33,11 @@ Bound check_domain_value(Binder& binder, Bound value, const UserType& domain) {
     BoundList branches;
     for (const RowCheck& check : checks) {
       binder.add_cost(check.condition.size());
-      const Expression syntax =
-          parse_stored_expression(binder.scratch.copy_text(check.format_test()), binder.scratch);
+      std::size_t depth = 0;
+      const Expression syntax = parse_stored_expression(
+          binder.scratch.copy_text(check.format_test()), binder.scratch, &depth);
+      // A constraint can cast to a domain, also to its own after a rename.
+      check_nesting_depth(binder.nesting_depth = outer_depth + depth + 1);
       const Bound is_violated = call_function(
           binder, ".check_domain",
           {bind_condition(syntax, scope, Clause::kWhere, "CHECK"),
@@ -44,6 +48,7 @@ Bound check_domain_value(Binder& binder, Bound value, const UserType& domain) {
     branches.push_back(operand);
     return make_case(binder, std::move(branches));
   });
+  binder.nesting_depth = outer_depth;
   // The positions of those of the constraints are not in the statement.
   statement.datetime_literals.resize(literal_count);
   statement.user_types.resize(type_count);

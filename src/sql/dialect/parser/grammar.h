@@ -14,7 +14,8 @@ namespace fenceline::dialect {
 // statement_grammar.cpp
 /// Each of these two parses all of `sql`, which must outlive the tree, as `arena` must.
 Statement parse_statement(std::string_view sql, Arena& arena);
-Expression parse_stored_expression(std::string_view sql, Arena& arena);
+Expression parse_stored_expression(std::string_view sql, Arena& arena,
+                                   std::size_t* nesting_depth = nullptr);
 
 // query_grammar.cpp
 Query parse_query(QueryCursor& cursor);

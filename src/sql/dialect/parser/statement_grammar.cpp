@@ -223,11 +223,12 @@ Error convert_position_to_bytes(std::string_view sql, Error error) {
 
 }  // namespace
 
-Expression parse_stored_expression(std::string_view sql, Arena& arena) {
+Expression parse_stored_expression(std::string_view sql, Arena& arena, std::size_t* nesting_depth) {
   const std::vector<Token> tokens = get_or_throw(read_tokens(sql));
   QueryCursor cursor(sql, tokens, arena);
   const Expression expression = parse_expression(cursor);
   if (cursor.peek().kind != TokenKind::kEnd) cursor.throw_syntax_error();
+  if (nesting_depth != nullptr) *nesting_depth = cursor.get_max_depth();
   return expression;
 }
 
