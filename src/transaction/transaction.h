@@ -96,7 +96,7 @@ class Transaction {
   struct Savepoint {
     WriteSet write_set;
     Uploader::Mark mark;
-    DeferredChange deferred_change;
+    std::map<UserId, DeferredChange> deferred_change;
     std::size_t row_lock_count = 0;
     ChangeRecorder::Mark recorder_mark;
     PendingReferences references;
@@ -157,9 +157,13 @@ class Transaction {
   void add_pending_rows(TableId table, PendingRowList rows, bool changes_keys);
   /// For a change of rows that statements read without a wait for predecessors, as for definitions.
   void keep_locks_until_decision() { keeps_locks_ = true; }
-  /// Replaces the change that `commit` applies first, and whose locks are thus never held during a
-  /// wait for the client. `change` may be empty.
-  void set_deferred_change(DeferredChange change) { deferred_change_ = std::move(change); }
+  /// Replaces the change of `user` that `commit` applies first, and whose locks are thus never held
+  /// during a wait for the client.
+  void defer_change(UserId user, DeferredChange change) {
+    deferred_change_[user] = std::move(change);
+  }
+  /// Precedes every other change of users, so that the changes take effect in their order.
+  Task<Status> apply_deferred_changes();
 
   Savepoint create_savepoint() const;
   /// Also releases the later locks of partitions and keys.
@@ -224,7 +228,7 @@ class Transaction {
   bool keeps_locks_ = false;
   /// Set once `commit` has applied the last change.
   bool is_committing_ = false;
-  DeferredChange deferred_change_;
+  std::map<UserId, DeferredChange> deferred_change_;
   RewriteThrottle throttle_;
   RowLocker row_locker_{
       manager_.catalog_, manager_.proposed_versions_, locks_, write_set_, dependencies_,

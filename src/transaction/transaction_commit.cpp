@@ -37,9 +37,15 @@ std::optional<PendingRows> collect_pending_rows(
 
 }  // namespace
 
+Task<Status> Transaction::apply_deferred_changes() {
+  const auto changes = std::exchange(deferred_change_, {});
+  for (const auto& [user, change] : changes) CO_RETURN_IF_ERROR(co_await change(*this));
+  co_return Status();
+}
+
 void Transaction::enter_commit_queue() {
   // A deferred change still has to wait for a lock.
-  if (ticket_ || deferred_change_) return;
+  if (ticket_ || !deferred_change_.empty()) return;
   std::vector<TableId> tables;
   for (const auto& [id, table] : write_set_.get_tables()) {
     if (table.is_changed()) tables.push_back(id);
@@ -202,8 +208,7 @@ Task<Result<ProposedCommit>> Transaction::wait_for_proposal(const ClientCheck& c
 Task<Result<Lsn>> Transaction::commit(CommitOptions options) {
   FENCELINE_ASSERT(!is_committing_ && references_.is_empty());
   CO_RETURN_IF_ERROR(locks_.check_validity());
-  if (const DeferredChange change = std::exchange(deferred_change_, nullptr))
-    CO_RETURN_IF_ERROR(co_await change(*this));
+  CO_RETURN_IF_ERROR(co_await apply_deferred_changes());
   enter_commit_queue();
   CO_RETURN_IF_ERROR(co_await tables_.flush_rows());
   is_committing_ = true;

@@ -150,7 +150,8 @@ Task<Status> defer_password_change(Environment& environment, const DefineUser& s
   UserDefinition user{session_user.user_id};
   CO_RETURN_IF_ERROR(co_await compute_attributes(environment, statement, user));
   if (statement.password) {
-    environment.get_transaction().set_deferred_change(
+    environment.get_transaction().defer_change(
+        session_user.user_id,
         std::bind_front(store_password, session_user.role_name, std::move(user)));
   }
   co_return Status();
@@ -339,7 +340,6 @@ Task<Status> execute(Environment& environment, const DefineUser& statement) {
     co_return co_await defer_password_change(environment, statement);
   CO_ASSIGN_OR_RETURN(SystemDefinition system,
                       co_await lock_for_change(environment, "create or alter a role"));
-  if (is_own_role && statement.password) environment.get_transaction().set_deferred_change(nullptr);
   // This keeps at least one superuser who can log in.
   if (is_own_role && (statement.is_superuser == false || statement.can_login == false)) {
     co_return make_error(ErrorCode::kInsufficientPrivilege,

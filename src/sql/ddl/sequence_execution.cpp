@@ -1,5 +1,6 @@
 #include "common/cryptography.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/query/privileges.h"
 #include "sql/query/sequence_access.h"
 
 namespace fenceline::ddl {
@@ -245,8 +246,12 @@ Task<Result<IdentitySpecification>> copy_identity(const StatementContext& contex
 Task<Status> restart_owned_sequences(Environment& environment, const TableEditor& table) {
   CO_ASSIGN_OR_RETURN(const auto sequences, co_await lock_owned_sequences(environment, table));
   const SequenceOptions options{{kRestart}};
-  for (const TableState& sequence : sequences)
+  for (const TableState& sequence : sequences) {
+    CO_RETURN_IF_ERROR(check_privileges(*environment.context.authorization,
+                                        *sequence.version->definition, sequence.entry.name.name,
+                                        kOwnership));
     CO_RETURN_IF_ERROR(co_await alter_sequence(environment, sequence, options));
+  }
   co_return Status();
 }
 

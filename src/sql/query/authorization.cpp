@@ -8,11 +8,24 @@
 
 namespace fenceline {
 
+std::shared_ptr<const SessionAuthorization> assume_fixed_role(const SessionAuthorization& session,
+                                                              UserId role) {
+  const auto result = std::make_shared<SessionAuthorization>(assume_role(session, role));
+  result->is_role_fixed = true;
+  return result;
+}
+
 Task<Status> update_authorization(StatementContext& context, const SessionIdentity& identity) {
   CO_ASSIGN_OR_RETURN(auto system, co_await context.system_cache->load_definition(
                                        *context.catalog, context.get_newest_snapshot(),
                                        context.transaction, context.interruption.get()));
   const SessionAuthorization* previous = context.authorization.get();
+  if (previous && previous->is_role_fixed) {
+    SessionAuthorization session = *previous;
+    session.system = std::move(system);
+    context.authorization = assume_fixed_role(session, previous->user_id);
+    co_return Status();
+  }
   const std::string& role_name = get_role_name(*context.settings, identity);
   if (previous && previous->system == system && previous->role_name == role_name)
     co_return Status();

@@ -16,6 +16,10 @@ inline const std::string& get_role_name(const SessionSettings& settings,
   return settings.role.empty() ? identity.user : settings.role;
 }
 
+/// Like `assume_role`, but `update_authorization` keeps `role`.
+std::shared_ptr<const SessionAuthorization> assume_fixed_role(const SessionAuthorization& session,
+                                                              UserId role);
+
 /// Sets `context.authorization` from the newest snapshot of `context`, with the changes of its
 /// transaction. The previous value is kept if the users and schemas are unchanged.
 /// Errors: kInvalidAuthorization if `identity` was dropped, even if its name was reused;

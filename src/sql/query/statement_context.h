@@ -47,6 +47,8 @@ struct SessionAuthorization {
   UserId session_user_id;
   /// The other roles whose privileges the current role has.
   std::set<UserId> inherited_roles;
+  /// Whether the current role is the owner that a referential action runs as, whatever SET ROLE is.
+  bool is_role_fixed = false;
 
   bool has_privileges_of(UserId role) const {
     return role == user_id || inherited_roles.contains(role);

@@ -22,6 +22,7 @@ Task<Result<SystemDefinition>> read_definition(CacheReader cache,
 }  // namespace
 
 Task<Result<SystemDefinition>> lock_system_definition(Transaction& transaction) {
+  CO_RETURN_IF_ERROR(co_await transaction.apply_deferred_changes());
   CO_ASSIGN_OR_RETURN(const auto table, co_await transaction.lock_relation(kSystemTableName));
   if (table)
     co_return co_await read_definition(transaction.get_writer_services().cache, table->version);

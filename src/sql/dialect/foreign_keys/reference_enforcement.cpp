@@ -152,15 +152,17 @@ Task<Status> run_action(StatementContext& context, const ReferenceEvent& event,
   Transaction& transaction = *context.transaction;
   const TableName name{table.entry.name.schema, table.entry.name.name};
   CO_RETURN_IF_ERROR(co_await lock_table(context, name, 0, kRowChangeLock));
-  // An action has the privileges of the owner of the table that it changes.
+  // An action evaluates the defaults and constraints of the table that it changes as their owner.
   const TableDefinition& definition = *table.version->definition;
+  StatementContext owner_context = context;
+  owner_context.authorization = assume_fixed_role(*context.authorization, definition.owner);
   CO_RETURN_IF_ERROR(
-      check_privileges(assume_role(*context.authorization, definition.owner), definition, name.name,
+      check_privileges(*owner_context.authorization, definition, name.name,
                        cascades_deletion(event) ? kDeletePrivilege : kUpdatePrivilege));
   for (std::size_t index = 0; index < count_action_inputs(event); ++index) {
     CO_RETURN_IF_ERROR(co_await transaction.get_tables().flush_rows());
     CO_ASSIGN_OR_RETURN(CheckedRows input, co_await read_action_input(transaction, event, index));
-    Status status = co_await run_change(make_check_context(context, std::move(input)),
+    Status status = co_await run_change(make_check_context(owner_context, std::move(input)),
                                         format_action(event, table), table.entry.id);
     if (!status) status.error().position = 0;
     CO_RETURN_IF_ERROR(redact_column_values(context, name, std::move(status)));
