@@ -80,12 +80,14 @@ void ConnectionActivity::log_duration(char message_type) {
 
 void ConnectionActivity::record_error(const Error& error) {
   if (error.code == ErrorCode::kDeadlockDetected) ++thread_.counts.deadlock_count;
+  request_has_commit_ |= error.code == ErrorCode::kCommitOutcomeUnknown;
   can_defer_lock_ = false;
   message_start_time_.reset();
   if (query_) keep_query(std::string(truncate_text(*query_, kMaxMonitoredTextSize)));
 }
 
 void ConnectionActivity::end_request(Duration duration) {
+  request_has_commit_ = false;
   thread_.counts.active_time += duration;
   if (std::exchange(status_.state, BackendState::kIdle) == BackendState::kActive)
     status_.state_change_time = absl::Now();
@@ -110,7 +112,8 @@ Task<Result<std::optional<RowBatch>>> ConnectionActivity::fetch_and_lock(
     Portal& portal, std::size_t max_row_count) {
   if (termination_cause_)
     co_return make_error(ErrorCode::kQueryCanceled, "the session is terminated");
-  can_defer_lock_ = true;
+  // The later calls of the statement would overtake a deferred one.
+  can_defer_lock_ = !portal.has_set_returning_call();
   auto batch = co_await portal.fetch_batch(max_row_count);
   can_defer_lock_ = false;
   if (batch && advisory_locks_ && advisory_locks_->has_deferred_request())
@@ -202,7 +205,17 @@ void ConnectionActivity::terminate_session(TerminationCause cause) {
 void ConnectionActivity::append_termination_error() {
   const auto& [sqlstate, message] =
       kTerminationErrors[std::to_underlying(termination_cause_.value())];
-  pgwire::append_fatal_error(socket_.get_output(), sqlstate, message);
+  if (!request_has_commit_)
+    return pgwire::append_fatal_error(socket_.get_output(), sqlstate, message);
+  const Error cause{ErrorCode::kAdminShutdown, std::string(message)};
+  pgwire::append_error(socket_.get_output(), make_final_error(cause), true);
+}
+
+Error ConnectionActivity::make_final_error(Error cause) const {
+  if (!request_has_commit_) return cause;
+  return {ErrorCode::kCommitOutcomeUnknown,
+          "the connection ends after a commit of this request, which may have taken effect",
+          fmt::format("Cause: {}.", cause.message)};
 }
 
 std::shared_ptr<AdvisoryLocks> ConnectionActivity::get_advisory_locks() {

@@ -17,11 +17,12 @@ class ConnectionActivity final : public Backend {
   ConnectionActivity& operator=(const ConnectionActivity&) = delete;
   ~ConnectionActivity() override;
 
-  /// Returns false if the connection must end instead.
-  [[nodiscard]] bool begin_message() {
+  /// Returns false if the connection must end instead. After a commit, a terminated session still
+  /// completes the request if `is_inert`, which means that the message runs and commits nothing.
+  [[nodiscard]] bool begin_message(bool is_inert) {
     if (advisory_locks_) check_advisory_locks();
     if (settings_->min_logged_duration) message_start_time_ = Clock::now();
-    return !termination_cause_;
+    return !termination_cause_ || (request_has_commit_ && is_inert);
   }
   /// Follows a message of `type` that has succeeded.
   void end_message(char type) {
@@ -63,11 +64,15 @@ class ConnectionActivity final : public Backend {
   std::string complete_execution(Portal& portal, std::uint64_t row_count);
 
   bool is_terminated() const { return termination_cause_.has_value(); }
+  /// Returns the error with which `cause` ends the connection. Within a request that has a commit
+  /// that is kCommitOutcomeUnknown, because a driver reports it as the outcome of the request.
+  Error make_final_error(Error cause) const;
   /// Requires `is_terminated`.
   void append_termination_error();
 
   void begin_statement(absl::Time time) override;
   void end_transaction(bool is_commit) override;
+  void record_commit() override { request_has_commit_ = true; }
   const SessionIdentity& get_identity() const override { return session_.get_identity(); }
   BackendStatus get_status() const override;
   bool can_defer_lock() const override { return can_defer_lock_; }
@@ -108,6 +113,8 @@ class ConnectionActivity final : public Backend {
   absl::Time step_start_time_;
   bool can_defer_lock_ = false;
   bool is_copy_input_ = false;
+  /// Whether a commit has succeeded or had an unknown outcome since the last ReadyForQuery.
+  bool request_has_commit_ = false;
   /// Absent unless log_min_duration_statement applies to the current message.
   std::optional<TimePoint> message_start_time_;
   Deadline transaction_deadline_ = kNoDeadline;

@@ -152,7 +152,11 @@ Task<Status> QueryHandler::run() {
     const Frame& frame = *next_frame;
     // The remaining requests of a lost client do not run.
     if (is_time_slice_over()) co_await yield_time_slice();
-    if (frame.type == 'X' || !socket_.is_open() || !activity_.begin_message()) co_return Status();
+    const bool is_inert = frame.type == 'S'
+                              ? !session_.may_hold_locks()
+                              : is_skipping_ || frame.type == 'C' || frame.type == 'H';
+    if (frame.type == 'X' || !socket_.is_open() || !activity_.begin_message(is_inert))
+      co_return Status();
     monitor_.start_checks();
     // The rest of a COPY that has failed.
     if (std::string_view("dcf").contains(frame.type)) continue;
@@ -176,10 +180,9 @@ Task<Status> QueryHandler::run() {
     status ? activity_.end_message(frame.type) : activity_.record_error(status.error());
     if (!status && status.error().code == ErrorCode::kQueryCanceled && activity_.is_terminated())
       co_return status;
-    if (!status && (status.error().code == ErrorCode::kConnectionFailure ||
-                    status.error().code == ErrorCode::kAdminShutdown)) {
-      co_return status;
-    }
+    if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
+    if (!status && status.error().code == ErrorCode::kAdminShutdown)
+      co_return std::unexpected(activity_.make_final_error(std::move(status).error()));
     if (!status) co_await report_error(status.error());
     is_skipping_ = !status;
     if (frame.type == 'Q' || frame.type == 'S' || frame.type == 'F') {

@@ -51,8 +51,9 @@ PendingRowList make_pending_rows(const KeyChanges& changes, const RowBuffer& new
 }  // namespace
 
 Task<Status> change_rows_by_key(Transaction& transaction, const TableState& table,
-                                std::span<const RowId> deleted_rows, const RowBuffer& new_rows,
+                                const FoundRows& found_rows, const RowBuffer& new_rows,
                                 bool reads_table) {
+  const std::span<const RowId> deleted_rows = found_rows.deleted_rows;
   const TableId id = table.entry.id;
   const TableDefinition& definition = *table.version->definition;
   const bool has_key = !definition.primary_key.empty();
@@ -65,21 +66,35 @@ Task<Status> change_rows_by_key(Transaction& transaction, const TableState& tabl
   KeyChanges changes;
   for (const auto& [row, key] : std::views::enumerate(old_keys)) changes[key].old_row = row;
   std::optional<std::size_t> duplicate;
-  std::size_t kept_key_count = 0;
   for (std::size_t row = 0; row < new_rows.partitions.size(); ++row) {
     RowKey key{new_rows.partitions[row], has_key ? EncodedKey(new_keys.get_bytes(row))
                                                  : transaction.get_tables().make_row_number()};
-    if (kept_key_count < old_keys.size() && key == old_keys[kept_key_count]) ++kept_key_count;
     if (std::exchange(changes[std::move(key)].new_row, row) && !duplicate) duplicate = row;
   }
 
   UniqueChanges unique_changes(transaction, table, changes);
   CO_RETURN_IF_ERROR(co_await unique_changes.compare_rows(deleted_rows, new_rows));
   std::vector<KeyLock> locks;
+  bool changes_keys = false;
   for (const auto& [key, change] : changes) {
-    const bool keeps_key = change.old_row && change.new_row && !change.changes_unique_value;
-    locks.push_back({key, keeps_key ? LockMode::kExclusive : LockMode::kAccessExclusive});
+    if (!change.old_row) {
+      locks.push_back({key, LockMode::kAccessExclusive, KeyUse::kNewRow});
+      continue;
+    }
+    // The key can also have passed to another row.
+    const std::optional<std::size_t> replacement = found_rows.replacements[*change.old_row];
+    const bool keeps_key = replacement && replacement == change.new_row;
+    changes_keys |= replacement && !keeps_key;
+    const bool is_key_update = !keeps_key || change.changes_unique_value;
+    locks.push_back({key, is_key_update ? LockMode::kAccessExclusive : LockMode::kExclusive,
+                     KeyUse::kChangedRow});
   }
+  CO_ASSIGN_OR_RETURN(std::vector<RowKey> locked_keys,
+                      co_await read_row_keys(transaction.get_writer_services().cache, table.version,
+                                             found_rows.locked_rows));
+  for (RowKey& key : locked_keys) locks.push_back({std::move(key), LockMode::kExclusive});
+  // All changes lock their keys in one order, so that no two of them deadlock.
+  if (!locked_keys.empty()) std::ranges::sort(locks, std::less<RowKey>());
   CO_RETURN_IF_ERROR(co_await transaction.get_row_locker().lock_keys(
       id, locks, reads_table, LockWaitPolicy::kWait, unique_changes.get_locks()));
   if (has_key && !duplicate) {
@@ -87,8 +102,8 @@ Task<Status> change_rows_by_key(Transaction& transaction, const TableState& tabl
   }
   if (duplicate) co_return make_duplicate_error(definition, new_rows.columns, *duplicate);
   CO_RETURN_IF_ERROR(co_await unique_changes.check_new_values());
-  const bool changes_keys = !new_rows.partitions.empty() && kept_key_count < old_keys.size();
-  transaction.add_pending_rows(id, make_pending_rows(changes, new_rows), changes_keys);
+  if (!changes.empty())
+    transaction.add_pending_rows(id, make_pending_rows(changes, new_rows), changes_keys);
   co_return Status();
 }
 

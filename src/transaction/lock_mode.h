@@ -21,8 +21,9 @@ enum class LockMode : std::uint8_t {
   kAccessExclusive,
 };
 
-/// What a request does if another owner has the lock: wait, NOWAIT or SKIP LOCKED.
-enum class LockWaitPolicy : std::uint8_t { kWait, kFail, kSkip };
+/// What a request does if another owner has the lock: wait, NOWAIT or SKIP LOCKED. kYield, which is
+/// only for a table, waits and lets later requests pass; see `LockTable`.
+enum class LockWaitPolicy : std::uint8_t { kWait, kFail, kSkip, kYield };
 
 /// FOR UPDATE or one of its variants.
 struct RowLockClause {

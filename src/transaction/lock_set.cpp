@@ -1,17 +1,22 @@
 #include "transaction/lock_set.h"
 
+#include <ranges>
 #include <utility>
+
+#include "common/inactive_memory_scope.h"
 
 namespace fenceline {
 
 Task<Status> LockSet::acquire_lock(LockTarget target, LockMode mode, LockWaitPolicy policy) {
   if (holds_lock(target, mode)) co_return Status();
-  if (policy == LockWaitPolicy::kWait) {
-    CO_RETURN_IF_ERROR(co_await table_.acquire_lock(owner_, target, mode, limits_));
-  } else {
-    CO_RETURN_IF_ERROR(table_.try_acquire_lock(owner_, target, mode));
+  if (Status status = table_.try_acquire_lock(owner_, target, mode); !status) {
+    const bool is_yielding = policy == LockWaitPolicy::kYield;
+    if (policy != LockWaitPolicy::kWait && !is_yielding) co_return status;
+    const InactiveMemoryScope scope(MemoryAccountScope::get_current_account());
+    CO_RETURN_IF_ERROR(co_await table_.acquire_lock(owner_, target, mode, limits_, is_yielding));
   }
-  const bool is_row_lock = target.kind == LockKind::kPartition || target.kind == LockKind::kKey;
+  const bool is_row_lock = target.kind == LockKind::kPartition || target.kind == LockKind::kKey ||
+                           target.kind == LockKind::kRowChange;
   const auto lock = modes_.try_emplace(std::move(target)).first;
   lock->second |= make_mode_set(mode);
   if (is_row_lock) row_locks_.emplace_back(lock, mode);
@@ -33,6 +38,8 @@ void LockSet::release_lock(const LockTarget& target) {
   // The entry stays, because `row_locks_` may refer to it.
   if (const auto lock = modes_.find(target); lock != modes_.end())
     release_modes(*lock, lock->second);
+  if (target.kind == LockKind::kKey)
+    release_lock({LockKind::kRowChange, target.name, target.element});
 }
 
 void LockSet::release_all_locks() {
@@ -40,12 +47,39 @@ void LockSet::release_all_locks() {
   for (auto& lock : std::exchange(modes_, {})) release_modes(lock, lock.second);
 }
 
+void LockSet::release_row_lock(ModeMap::iterator lock, LockMode mode) {
+  release_modes(*lock, make_mode_set(mode));
+  if (lock->second == 0) modes_.erase(lock);
+}
+
 void LockSet::release_row_locks(std::size_t kept_count) {
-  for (; row_locks_.size() > kept_count; row_locks_.pop_back()) {
-    const auto [lock, mode] = row_locks_.back();
-    release_modes(*lock, make_mode_set(mode));
-    if (lock->second == 0) modes_.erase(lock);
+  for (; row_locks_.size() > kept_count; row_locks_.pop_back())
+    release_row_lock(row_locks_.back().first, row_locks_.back().second);
+}
+
+std::size_t LockSet::release_row_locks_if(
+    std::size_t first, std::size_t end,
+    absl::FunctionRef<bool(const LockTarget&, LockMode)> is_released) {
+  std::size_t kept_count = first;
+  for (std::size_t index = first; index < row_locks_.size(); ++index) {
+    const auto [lock, mode] = row_locks_[index];
+    if (index < end && is_released(lock->first, mode)) {
+      release_row_lock(lock, mode);
+    } else {
+      row_locks_[kept_count++] = {lock, mode};
+    }
   }
+  const std::size_t released_count = row_locks_.size() - kept_count;
+  row_locks_.resize(row_locks_.size() - released_count);
+  return released_count;
+}
+
+std::vector<std::pair<LockTarget, LockMode>> LockSet::list_row_locks(
+    std::size_t skipped_count) const {
+  std::vector<std::pair<LockTarget, LockMode>> locks;
+  for (const auto& [lock, mode] : row_locks_ | std::views::drop(skipped_count))
+    locks.emplace_back(lock->first, mode);
+  return locks;
 }
 
 }  // namespace fenceline

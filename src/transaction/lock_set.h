@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "transaction/lock_table.h"
@@ -15,43 +17,56 @@ class LockSet {
           const WaitLimits& limits)
       : table_(table),
         validator_(validator),
-        owner_(owner),
-        begin_lsn_(begin_lsn),
+        lifetime_(validator, owner.transaction.epoch, begin_lsn),
+        owner_{owner.transaction, owner.process_id, &lifetime_},
         limits_(limits) {}
   LockSet(const LockSet&) = delete;
   LockSet& operator=(const LockSet&) = delete;
   ~LockSet() { release_all_locks(); }
 
-  /// Errors: kDeadlockDetected; kQueryCanceled; kLockNotAvailable.
+  /// No other statement waits for the memory of the current one during a wait.
+  /// Errors: those of `LockTable::acquire_lock`.
   Task<Status> acquire_lock(LockTarget target, LockMode mode,
                             LockWaitPolicy policy = LockWaitPolicy::kWait);
   bool holds_lock(const LockTarget& target, LockMode mode) const;
+  /// Whether `acquire_lock` would not wait.
+  bool is_available(const LockTarget& target, LockMode mode) const {
+    return table_.is_available(owner_, target, mode);
+  }
 
   LockOwner get_owner() const { return owner_; }
   /// See `LockValidator`.
   Lsn get_unordered_lsn() const { return validator_.get_unordered_lsn(); }
   /// Thread-safe. Errors: as for `LockValidator::check_locks`.
-  [[nodiscard]] Status check_validity() const {
-    return validator_.check_locks(owner_.transaction.epoch, begin_lsn_);
-  }
+  [[nodiscard]] Status check_validity() const { return lifetime_.check_validity(); }
+  /// See `LockLifetime`.
+  void begin_commit() { lifetime_.begin_commit(); }
 
-  /// Has no effect unless the transaction holds `target`.
+  /// Has no effect unless the transaction holds `target`. A kKey takes its kRowChange along.
   void release_lock(const LockTarget& target);
   void release_all_locks();
 
   std::size_t get_row_lock_count() const { return row_locks_.size(); }
   /// Releases the locks of partitions and keys that followed the first `kept_count`.
   void release_row_locks(std::size_t kept_count);
+  /// Releases those with indexes from `first` to before `end` that satisfy `is_released`, and
+  /// returns their number. No savepoint may follow `first`.
+  std::size_t release_row_locks_if(
+      std::size_t first, std::size_t end,
+      absl::FunctionRef<bool(const LockTarget&, LockMode)> is_released);
+  /// Returns those that followed the first `skipped_count`.
+  std::vector<std::pair<LockTarget, LockMode>> list_row_locks(std::size_t skipped_count) const;
 
  private:
   using ModeMap = std::map<LockTarget, LockModeSet>;
 
   void release_modes(ModeMap::value_type& lock, LockModeSet modes);
+  void release_row_lock(ModeMap::iterator lock, LockMode mode);
 
   LockTable& table_;
   const LockValidator& validator_;
+  LockLifetime lifetime_;
   const LockOwner owner_;
-  const Lsn begin_lsn_;
   const WaitLimits& limits_;
   ModeMap modes_;
   /// Of partitions and keys, in the order of their acquisition.

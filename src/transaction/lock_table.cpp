@@ -19,10 +19,15 @@ constexpr std::size_t kMaxNamedBlockerCount = 8;
 std::string describe_target(const LockTarget& target) {
   const std::string& name = target.name.name;
   if (target.kind == LockKind::kAdvisory) return fmt::format("advisory key ({})", target.element);
-  if (target.kind == LockKind::kKey) return fmt::format("row in relation \"{}\"", name);
+  if (target.kind == LockKind::kKey || target.kind == LockKind::kRowChange)
+    return fmt::format("row in relation \"{}\"", name);
   if (target.kind == LockKind::kPartition && !target.element.empty())
     return fmt::format(R"(partition "{}" of relation "{}")", target.element, name);
   return fmt::format("{}\"{}\"", target.kind <= LockKind::kPartition ? "relation " : "", name);
+}
+
+bool has_ended(const LockOwner& owner) {
+  return owner.lifetime != nullptr && owner.lifetime->has_ended();
 }
 
 }  // namespace
@@ -44,14 +49,17 @@ LockTable::Waiter LockTable::make_waiter(LockOwner owner, const LockTarget& targ
 bool LockTable::visit_blockers(const Waiter& waiter, auto visit) {
   for (const auto& [owner, modes] : waiter.lock.holders) {
     if (conflicts_with(waiter.mode, modes) && owner.get_session() != waiter.owner.get_session() &&
-        !visit(owner, true)) {
+        !has_ended(owner) && !visit(owner, true)) {
       return false;
     }
   }
   if (waiter.skips_queue) return true;
   const std::ranges::subrange queue(waiter.lock.waiters.begin(), waiter.position);
   for (const Waiter* earlier : queue | std::views::reverse) {
-    if (!conflicts_with(waiter.mode, make_mode_set(earlier->mode))) continue;
+    if (!conflicts_with(waiter.mode, make_mode_set(earlier->mode)) || earlier->is_yielding ||
+        has_ended(earlier->owner)) {
+      continue;
+    }
     if (!visit(earlier->owner, false)) return false;
     if (earlier->mode == waiter.mode && !earlier->skips_queue) break;
   }
@@ -114,6 +122,38 @@ bool LockTable::resolve_cycles(Waiter& waiter) {
   return true;
 }
 
+void LockTable::start_yielding(Waiter& waiter, YieldState& state) {
+  waiter.is_yielding = true;
+  state.awaited_holders.clear();
+  visit_blockers(waiter, [&](LockOwner owner, bool is_holder) {
+    if (is_holder) state.awaited_holders.push_back(owner);
+    return true;
+  });
+}
+
+bool LockTable::update_yielding(Waiter& waiter, YieldState& state) {
+  if (!waiter.is_yielding) {
+    if (Clock::now() < state.blocking_deadline) return true;
+    start_yielding(waiter, state);
+    grant_to_waiters(waiter.lock);
+    return true;
+  }
+  const bool have_holders_ended = visit_blockers(waiter, [&](LockOwner owner, bool) {
+    return !std::ranges::contains(state.awaited_holders, owner);
+  });
+  if (!have_holders_ended) return true;
+  waiter.is_yielding = false;
+  state.blocking_deadline = make_deadline(state.blocking_duration);
+  state.blocking_duration *= 2;
+  return resolve_cycles(waiter);
+}
+
+bool LockTable::is_available(LockOwner owner, const LockTarget& target, LockMode mode) {
+  const std::scoped_lock guard(mutex_);
+  return !locks_.contains(target) ||
+         visit_blockers(make_waiter(owner, target, mode), [](LockOwner, bool) { return false; });
+}
+
 Status LockTable::try_acquire_lock(LockOwner owner, const LockTarget& target, LockMode mode) {
   const std::scoped_lock guard(mutex_);
   const Waiter waiter = make_waiter(owner, target, mode);
@@ -122,7 +162,7 @@ Status LockTable::try_acquire_lock(LockOwner owner, const LockTarget& target, Lo
 }
 
 Task<Status> LockTable::acquire_lock(LockOwner owner, const LockTarget& target, LockMode mode,
-                                     const WaitLimits& limits) {
+                                     const WaitLimits& limits, bool is_yielding) {
   std::unique_lock guard(mutex_);
   // A query thread can request an advisory lock during another wait of its session.
   while (owner.process_id != 0 && waiters_.contains(owner.get_session())) {
@@ -137,20 +177,28 @@ Task<Status> LockTable::acquire_lock(LockOwner owner, const LockTarget& target, 
   waiter.position = waiter.lock.waiters.insert(waiter.position, &waiter);
   const bool is_only_wait = waiters_.emplace(owner.get_session(), &waiter).second;
   FENCELINE_ASSERT(is_only_wait);
+  YieldState yield_state;
+  if (is_yielding) start_yielding(waiter, yield_state);
+  const auto make_deadlock_error = [&] {
+    return make_wait_error(ErrorCode::kDeadlockDetected, "deadlock detected while locking", target,
+                           waiter);
+  };
   Status status;
   if (resolve_cycles(waiter)) {
     record_transaction_wait("lock");
   } else {
-    status = make_wait_error(ErrorCode::kDeadlockDetected, "deadlock detected while locking",
-                             target, waiter);
+    status = make_deadlock_error();
   }
   const Deadline deadline = limits.make_lock_deadline();
   while (status) {
     guard.unlock();
     co_await waiter.granted.wait(std::min(deadline, get_next_check_time(limits.interruption)));
     guard.lock();
+    if (is_yielding && !waiter.granted.is_set() && !update_yielding(waiter, yield_state))
+      status = make_deadlock_error();
     if (waiter.granted.is_set()) co_return Status();
-    status = limits.interruption.check();
+    if (status) status = limits.interruption.check();
+    if (status && has_ended(owner)) status = owner.lifetime->check_validity();
     if (status && Clock::now() >= deadline) {
       status = make_wait_error(ErrorCode::kLockNotAvailable,
                                "canceling statement due to lock timeout on", target, waiter);
@@ -188,7 +236,7 @@ void LockTable::grant_to_waiters(Lock& lock) {
     if ((waiter.skips_queue || !conflicts_with(waiter.mode, awaited_modes)) && try_grant(waiter)) {
       remove_waiter(waiter);
       waiter.granted.set();
-    } else {
+    } else if (!waiter.is_yielding) {
       awaited_modes |= make_mode_set(waiter.mode);
     }
   }
@@ -199,6 +247,7 @@ std::vector<LockRequest> LockTable::list_requests() const {
   std::vector<LockRequest> requests;
   for (const auto& [target, lock] : locks_) {
     for (const auto& [owner, modes] : lock.holders) {
+      if (target.kind == LockKind::kRowChange || has_ended(owner)) continue;
       for (std::uint8_t mode = 0; LockMode{mode} <= LockMode::kAccessExclusive; ++mode) {
         if ((modes & make_mode_set(LockMode{mode})) != 0)
           requests.push_back({target, LockMode{mode}, owner});

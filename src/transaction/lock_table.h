@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <cstdint>
 #include <list>
 #include <mutex>
@@ -13,6 +14,7 @@
 #include "common/event.h"
 #include "schema/table_definition.h"
 #include "transaction/lock_mode.h"
+#include "transaction/lock_validator.h"
 #include "transaction/wait_limits.h"
 
 namespace fenceline {
@@ -24,6 +26,9 @@ enum class LockKind : std::uint8_t {
   kPartition,
   /// One value of a primary key.
   kKey,
+  /// Has the name and the element of a kKey. A transaction that has changed that row holds it in
+  /// kRowExclusive mode, so that others can await the change without awaiting FOR UPDATE.
+  kRowChange,
   /// These are shared to make a table depend on the object, and exclusive to drop it.
   kSchema,
   kUser,
@@ -46,6 +51,26 @@ struct LockTarget {
   }
 };
 
+/// Tells whether the locks of one transaction have ended; see `LockValidator`. Thread-safe.
+class LockLifetime {
+ public:
+  LockLifetime(const LockValidator& validator, Epoch epoch, Lsn begin_lsn)
+      : validator_(validator), epoch_(epoch), begin_lsn_(begin_lsn) {}
+
+  [[nodiscard]] Status check_validity() const { return validator_.check_locks(epoch_, begin_lsn_); }
+  /// The locks no longer end by themselves, because the commit may succeed. The transaction must
+  /// call `check_validity` afterwards.
+  void begin_commit() { is_committing_ = true; }
+  /// If true, the transaction can no longer commit. That depends on the order of the two loads.
+  bool has_ended() const { return !check_validity() && !is_committing_; }
+
+ private:
+  const LockValidator& validator_;
+  const Epoch epoch_;
+  const Lsn begin_lsn_;
+  std::atomic<bool> is_committing_ = false;
+};
+
 /// A transaction or, without `transaction`, a session. Owners of one session never conflict.
 struct LockOwner {
   /// Equal for the owners of one session, of which at most one waits.
@@ -54,6 +79,8 @@ struct LockOwner {
   TransactionId transaction;
   /// 0 for background work.
   std::int32_t process_id = 0;
+  /// May be null. Valid while the owner holds or awaits a lock.
+  const LockLifetime* lifetime = nullptr;
 
   friend bool operator==(const LockOwner&, const LockOwner&) = default;
   template <typename Hash>
@@ -78,20 +105,27 @@ void record_transaction_wait(const std::string& reason);
 ///
 /// A request waits for the holders and the earlier requests that conflict with it, so none starves.
 /// That of a holder, and one whose position in the queue would cause a deadlock, waits only for
-/// the holders.
+/// the holders. An owner whose `LockLifetime` has ended blocks nobody.
+///
+/// A *yielding* request blocks no later one until the holders that it found have ended. It then
+/// blocks them for a limited time, which doubles whenever it has to yield again.
 ///
 /// Invariant: the waits have no cycle, because the request that would close one fails.
 class LockTable {
  public:
   /// `owner` may already hold the lock. Errors: kDeadlockDetected; kQueryCanceled;
-  /// kLockNotAvailable, whose detail names the blocking processes.
+  /// kLockNotAvailable, whose detail names the blocking processes; kSerializationFailure if the
+  /// lifetime of `owner` ends during the wait.
   Task<Status> acquire_lock(LockOwner owner, const LockTarget& target, LockMode mode,
-                            const WaitLimits& limits);
+                            const WaitLimits& limits, bool is_yielding = false);
+  /// Whether `try_acquire_lock` would succeed.
+  bool is_available(LockOwner owner, const LockTarget& target, LockMode mode);
   /// Never waits. Errors: kLockNotAvailable.
   [[nodiscard]] Status try_acquire_lock(LockOwner owner, const LockTarget& target, LockMode mode);
   /// `owner` holds `target` in each of `modes`.
   void release_lock(LockOwner owner, const LockTarget& target, LockModeSet modes);
 
+  /// Omits the granted locks of `LockKind::kRowChange`.
   std::vector<LockRequest> list_requests() const;
   /// The owners for which the session `process_id` waits.
   std::vector<LockOwner> list_blockers(std::int32_t process_id) const;
@@ -113,6 +147,15 @@ class LockTable {
     std::list<Waiter*>::iterator position;
     TimePoint start_time;
     Event granted;
+    /// While this is set, later requests do not wait for this one.
+    bool is_yielding = false;
+  };
+
+  /// The progress of a request with `LockWaitPolicy::kYield`.
+  struct YieldState {
+    std::vector<LockOwner> awaited_holders;
+    Deadline blocking_deadline;
+    Duration blocking_duration = std::chrono::milliseconds(100);
   };
 
   struct Lock {
@@ -133,6 +176,9 @@ class LockTable {
   std::optional<Waiter*> find_cycle(Waiter& start, bool includes_queues) const;
   /// Ends the cycles through `waiter`. Returns false if only a failure can.
   bool resolve_cycles(Waiter& waiter);
+  void start_yielding(Waiter& waiter, YieldState& state);
+  /// Returns false as `resolve_cycles` does.
+  bool update_yielding(Waiter& waiter, YieldState& state);
   void remove_waiter(Waiter& waiter);
   void grant_to_waiters(Lock& lock);
 

@@ -8,7 +8,6 @@
 #include "schema/text_format.h"
 #include "transaction/content_validation.h"
 #include "transaction/index_build_limit.h"
-#include "transaction/key_changes.h"
 
 namespace fenceline {
 namespace {
@@ -40,17 +39,35 @@ RowChanges::RowChanges(Transaction& transaction, TableState table, bool may_dele
       buffer_(*version_.definition),
       is_load_(!may_delete && get_write_memory_size() >= kMinLoadMemorySize) {}
 
-Status RowChanges::delete_row(RowId row) {
+Status RowChanges::delete_row(RowId row, std::optional<std::size_t> replacement) {
   FENCELINE_ASSERT(may_delete_);
   std::vector<std::uint64_t>& ordinals = deleted_rows_[get_row_partition(row)];
   if (ordinals.empty()) partitions_.insert(get_row_partition(row));
   ordinals.push_back(get_row_ordinal(row));
-  if (deleted_row_count_ < kMaxContendedKeyLockCount) first_deleted_rows_.push_back(row);
+  if (deleted_row_count_ < kMaxContendedKeyLockCount) {
+    // Key locks are chosen only if the buffer has all new rows.
+    if (replacement) *replacement += buffer_->partitions.size();
+    found_rows_.deleted_rows.push_back(row);
+    found_rows_.replacements.push_back(replacement);
+  }
   return deletion_memory_.resize(++deleted_row_count_ * sizeof(row));
 }
 
+void RowChanges::lock_row(RowId row) {
+  FENCELINE_ASSERT(may_delete_);
+  locked_partitions_.insert(get_row_partition(row));
+  if (locked_row_count_++ < kMaxContendedKeyLockCount) found_rows_.locked_rows.push_back(row);
+}
+
+std::vector<std::uint32_t> RowChanges::list_used_partitions() const {
+  std::vector<std::uint32_t> partitions;
+  std::ranges::set_union(partitions_, locked_partitions_, std::back_inserter(partitions));
+  return partitions;
+}
+
 Task<Result<bool>> RowChanges::choose_pending_rows() {
-  const std::size_t row_count = std::max(buffer_->partitions.size(), deleted_row_count_);
+  const std::size_t row_count =
+      std::max(buffer_->partitions.size(), deleted_row_count_) + locked_row_count_;
   if (open_partition_count_ > 0 || sorter_ || row_count > kMaxContendedKeyLockCount ||
       (version_.definition->primary_key.empty() && may_delete_)) {
     co_return false;
@@ -59,7 +76,7 @@ Task<Result<bool>> RowChanges::choose_pending_rows() {
   RowLocker& locker = transaction_.get_row_locker();
   const bool is_small = row_count <= kMaxKeyLockCount && buffer_->get_size() <= kMaxKeyChangeSize;
   const OpenTable& table = transaction_.get_write_set().get_table(entry_.id);
-  const auto partitions = std::ranges::to<std::vector>(partitions_);
+  const std::vector<std::uint32_t> partitions = list_used_partitions();
   const auto is_owned = std::bind_front(&OpenTable::owns_partition, &table);
   const std::size_t unique_index_count =
       std::ranges::count_if(version_.definition->indexes, &IndexDefinition::is_unique);
@@ -337,12 +354,18 @@ Task<Status> RowChanges::compact_loaded_indexes() {
 }
 
 Task<Status> RowChanges::finish() {
-  if (partitions_.empty()) co_return Status();
+  if (partitions_.empty() && locked_partitions_.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(const bool is_by_key, co_await choose_pending_rows());
   if (is_by_key) {
     const TableState table{entry_, std::make_shared<TableVersion>(version_)};
-    co_return co_await change_rows_by_key(transaction_, table, first_deleted_rows_, *buffer_,
+    co_return co_await change_rows_by_key(transaction_, table, found_rows_, *buffer_,
                                           dependency_ == RowDependency::kTargetTable);
+  }
+  if (!locked_partitions_.empty()) {
+    const std::vector<std::uint32_t> partitions = list_used_partitions();
+    CO_RETURN_IF_ERROR(co_await transaction_.get_row_locker().lock_partitions(
+        entry_.id, partitions, LockMode::kExclusive, true));
+    if (partitions_.empty()) co_return Status();
   }
   CO_RETURN_IF_ERROR(co_await open_partitions());
   Task<Status> writing = sorter_ ? write_sorted_rows() : write_last_rows();

@@ -9,6 +9,7 @@
 
 #include "catalog/table_scan.h"
 #include "transaction/external_sorter.h"
+#include "transaction/key_changes.h"
 #include "transaction/partition_directory.h"
 #include "transaction/partition_loader.h"
 #include "transaction/unique_check.h"
@@ -35,8 +36,12 @@ class RowChanges {
   RowChanges(Transaction& transaction, TableState table, bool may_delete,
              RowDependency dependency = RowDependency::kOtherTables);
 
-  /// No row may be deleted twice. Errors: kOutOfMemory.
-  [[nodiscard]] Status delete_row(RowId row);
+  /// No row may be deleted twice. For an update, `replacement` is the index of the new row in the
+  /// next call of `insert_rows`. Errors: kOutOfMemory.
+  [[nodiscard]] Status delete_row(RowId row, std::optional<std::size_t> replacement = {});
+  /// Makes `finish` also lock `row`, which stays unchanged, as for an update. Requires
+  /// `may_delete`.
+  void lock_row(RowId row);
 
   /// `rows` has every column of the table.
   Task<Status> insert_rows(RowBatch rows);
@@ -47,6 +52,8 @@ class RowChanges {
  private:
   /// Returns false if the partitions are to be locked and written instead.
   Task<Result<bool>> choose_pending_rows();
+  /// Returns the sorted indexes of the partitions of all changed and locked rows.
+  std::vector<std::uint32_t> list_used_partitions() const;
   /// Precedes each write. Afterwards `version_` has the newest content of each partition so far.
   Task<Status> open_partitions();
   Status route_rows(const RowBatch& rows);
@@ -78,8 +85,11 @@ class RowChanges {
   /// The indexes of the partitions of all rows so far, and how many of them are open.
   absl::btree_set<std::uint32_t> partitions_;
   std::size_t open_partition_count_ = 0;
-  /// In the order of their deletion. Incomplete once they are too many for key locks.
-  std::vector<RowId> first_deleted_rows_;
+  /// Incomplete once they are too many for key locks.
+  FoundRows found_rows_;
+  /// Of `lock_row`.
+  absl::btree_set<std::uint32_t> locked_partitions_;
+  std::size_t locked_row_count_ = 0;
   std::optional<RowBuffer> buffer_;
   /// Ordinals by partition index. They are applied with the first write to their partition.
   std::map<std::size_t, std::vector<std::uint64_t>> deleted_rows_;

@@ -1,34 +1,14 @@
 #include "transaction/row_locker.h"
 
 #include <algorithm>
-
-#include "common/memory_account.h"
+#include <map>
 
 namespace fenceline {
 namespace {
 
-/// While it exists, no statement waits for the memory of the current one, which would be a deadlock
-/// that `LockTable` cannot detect.
-class InactiveMemoryScope {
- public:
-  InactiveMemoryScope() {
-    if (account_) account_->set_active_deadline(Deadline::min());
-  }
-  InactiveMemoryScope(const InactiveMemoryScope&) = delete;
-  ~InactiveMemoryScope() {
-    if (account_) account_->set_active_deadline(deadline_);
-  }
-
- private:
-  const std::shared_ptr<MemoryAccount> account_ = MemoryAccountScope::get_current_account();
-  const Deadline deadline_ = account_ ? account_->get_active_deadline() : Deadline();
-};
-
-Task<Status> acquire_lock(LockSet& locks, const LockUse& lock, LockWaitPolicy policy) {
-  const Status status = co_await locks.acquire_lock(lock.target, lock.mode, LockWaitPolicy::kFail);
-  if (status || policy != LockWaitPolicy::kWait) co_return status;
-  const InactiveMemoryScope scope;
-  co_return co_await locks.acquire_lock(lock.target, lock.mode);
+std::unexpected<Error> make_busy_row_error(const OpenTable& table) {
+  return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
+                    table.current->entry.name.name);
 }
 
 LockTarget make_table_target(const OpenTable& table) {
@@ -42,6 +22,10 @@ LockTarget make_partition_target(const OpenTable& table, std::size_t index) {
 
 LockTarget make_key_target(const OpenTable& table, EncodedKey key) {
   return {LockKind::kKey, table.current->entry.name, std::move(key)};
+}
+
+LockTarget make_row_change_target(const OpenTable& table, EncodedKey key) {
+  return {LockKind::kRowChange, table.current->entry.name, std::move(key)};
 }
 
 /// The write that is recorded for an UPDATE of a key. No row has the empty key.
@@ -82,31 +66,77 @@ bool RowLocker::holds_keys(TableId table, std::uint32_t partition) const {
          locks_.holds_lock(target, LockMode::kRowShare);
 }
 
-bool RowLocker::has_unread_change(const OpenTable& table, std::span<const LockUse> locks) const {
+void RowLocker::begin_statement(bool may_read_proposals, std::function<void()> discard_effects) {
+  const std::size_t lock_count = locks_.get_row_lock_count();
+  statement_ = {may_read_proposals, std::move(discard_effects), lock_count, lock_count};
+}
+
+bool RowLocker::take_restart() {
+  if (!std::exchange(statement_.needs_restart, false)) return false;
+  statement_.has_restarted = true;
+  statement_.inherited_lock_count = locks_.get_row_lock_count();
+  statement_.requested_locks.clear();
+  return true;
+}
+
+ReadPosition RowLocker::get_read_position(const OpenTable& table) const {
+  return pinned_snapshot_ ? ReadPosition{pinned_snapshot_->get_lsn()} : table.shared->position;
+}
+
+auto RowLocker::find_unread_change(const OpenTable& table, std::span<const LockUse> locks) const
+    -> UnreadChange {
   const TableId id = table.base->entry.id;
-  const ReadPosition position =
-      pinned_snapshot_ ? ReadPosition{pinned_snapshot_->get_lsn()} : table.shared->position;
+  const ReadPosition position = get_read_position(table);
   const ConflictingWrites writes = proposed_versions_.find_writes(locks, position);
-  if (writes.has_unread_change) return true;
-  if (position.lsn >= std::max(writes.forgotten_lsn, locks_.get_unordered_lsn())) return false;
+  if (writes.has_unread_change) return UnreadChange::kCertain;
+  if (position.lsn >= std::max(writes.forgotten_lsn, locks_.get_unordered_lsn()))
+    return UnreadChange::kNone;
   const std::shared_ptr<const CatalogSnapshot> snapshot = catalog_.get_snapshot();
   const TableEntry* read = pinned_snapshot_ ? pinned_snapshot_->find_table(id) : &table.base->entry;
   const TableEntry* newest = snapshot->find_table(id);
-  return read == nullptr || newest == nullptr || read->version != newest->version;
+  const bool is_same = read != nullptr && newest != nullptr && read->version == newest->version;
+  return is_same ? UnreadChange::kNone : UnreadChange::kPossible;
 }
 
-Task<Status> RowLocker::wait_for_writers(const OpenTable& table, std::span<const LockUse> locks,
-                                         LockWaitPolicy policy) {
-  // The last element is the table, which the transaction has locked before.
-  for (const LockUse& lock : locks.first(locks.size() - 1))
-    CO_RETURN_IF_ERROR(co_await acquire_lock(locks_, lock, policy));
-  const ConflictingWrites writes = proposed_versions_.find_writes(locks, {});
-  if (writes.undecided.empty()) co_return Status();
-  if (policy != LockWaitPolicy::kWait) {
-    co_return make_error(ErrorCode::kLockNotAvailable,
-                         "could not obtain lock on row in relation \"{}\"",
-                         table.current->entry.name.name);
+std::vector<LockUse> RowLocker::select_new_locks(std::span<const LockUse> locks) const {
+  auto acquired = locks_.list_row_locks(statement_.inherited_lock_count);
+  std::ranges::sort(acquired);
+  std::vector<LockUse> new_locks;
+  for (const LockUse& lock : locks) {
+    if (std::ranges::binary_search(acquired, std::pair(lock.target, lock.mode)))
+      new_locks.push_back(lock);
   }
+  return new_locks;
+}
+
+Task<Status> RowLocker::acquire_lock(const LockUse& lock, LockWaitPolicy policy) {
+  if (statement_.inherited_lock_count > statement_.initial_lock_count) {
+    statement_.requested_locks.emplace(lock.target, lock.mode);
+    const Status status =
+        co_await locks_.acquire_lock(lock.target, lock.mode, LockWaitPolicy::kFail);
+    if (status || policy != LockWaitPolicy::kWait) co_return status;
+    statement_.inherited_lock_count -=
+        locks_.release_row_locks_if(statement_.initial_lock_count, statement_.inherited_lock_count,
+                                    [&](const LockTarget& target, LockMode mode) {
+                                      return !statement_.requested_locks.contains({target, mode});
+                                    });
+  }
+  co_return co_await locks_.acquire_lock(lock.target, lock.mode, policy);
+}
+
+Task<Status> RowLocker::wait_for_holders(LockUse lock) {
+  if (locks_.is_available(lock.target, lock.mode)) co_return Status();
+  const std::size_t held_count = locks_.get_row_lock_count();
+  const Status status = co_await locks_.acquire_lock(std::move(lock.target), lock.mode);
+  locks_.release_row_locks(held_count);
+  co_return status;
+}
+
+Task<Status> RowLocker::wait_for_proposals(const OpenTable& table, std::span<const LockUse> locks,
+                                           LockWaitPolicy policy) {
+  const ConflictingWrites writes = proposed_versions_.find_writes(locks, get_read_position(table));
+  if (writes.undecided.empty()) co_return Status();
+  if (policy != LockWaitPolicy::kWait) co_return make_busy_row_error(table);
   if (statement_.may_read_proposals && !pinned_snapshot_ && !writes.has_discarded_proposal) {
     CO_RETURN_IF_ERROR(dependencies_.add_predecessor(table.base->entry.id));
     co_return Status();
@@ -119,17 +149,31 @@ Task<Status> RowLocker::wait_for_writers(const OpenTable& table, std::span<const
 Task<Result<bool>> RowLocker::acquire_locks(const OpenTable& table, std::vector<LockUse> locks,
                                             LockMode table_mode, LockWaitPolicy policy) {
   if (locks.empty()) co_return false;
+  // A wait can release inherited locks.
+  const std::size_t own_count = locks_.get_row_lock_count() - statement_.inherited_lock_count;
+  Status status;
+  for (auto lock = locks.begin(); status && lock != locks.end(); ++lock)
+    status = co_await acquire_lock(*lock, policy);
+  // The transaction has locked the table before.
   locks.push_back({make_table_target(table), table_mode});
-  const std::size_t held_count = locks_.get_row_lock_count();
-  const Status status = co_await wait_for_writers(table, locks, policy);
-  if (!status) locks_.release_row_locks(held_count);
-  CO_RETURN_IF_ERROR(status);
-  CO_RETURN_IF_ERROR(locks_.check_validity());
-  co_return has_unread_change(table, locks);
+  if (status) status = co_await wait_for_proposals(table, locks, policy);
+  if (status) {
+    CO_RETURN_IF_ERROR(locks_.check_validity());
+    UnreadChange change = find_unread_change(table, locks);
+    // Nobody has written under a lock that is older than the position of this run.
+    if (change == UnreadChange::kPossible && !pinned_snapshot_)
+      change = find_unread_change(table, select_new_locks(locks));
+    const bool skips_changes = policy == LockWaitPolicy::kSkip && statement_.has_restarted;
+    if (change != UnreadChange::kCertain || !skips_changes) co_return change != UnreadChange::kNone;
+    status = make_busy_row_error(table);
+  }
+  locks_.release_row_locks(statement_.inherited_lock_count + own_count);
+  co_return std::unexpected(std::move(status).error());
 }
 
 std::unexpected<Error> RowLocker::report_conflict(const OpenTable& table) {
-  statement_.needs_restart = statement_.has_restarted = !pinned_snapshot_;
+  statement_.needs_restart = !pinned_snapshot_;
+  statement_.found_rows.reset();
   return make_concurrent_update_error(table.current->entry.name);
 }
 
@@ -137,35 +181,83 @@ Task<Status> RowLocker::lock_keys(TableId table_id, std::span<const KeyLock> key
                                   LockWaitPolicy policy,
                                   std::span<const LockTarget> unique_values) {
   const OpenTable& table = write_set_.get_table(table_id);
-  // All statements lock in one order, partitions first, so that no two of them deadlock.
-  std::vector<LockUse> partition_locks;
+  std::map<std::uint32_t, LockMode> partition_modes;
   std::vector<LockUse> locks;
   for (const KeyLock& key : keys) {
     if (table.owns_partition(key.partition)) continue;
     if (table.pending_rows.find_row(key) != nullptr) {
       const LockUse lock{make_key_target(table, key.key), key.mode};
-      CO_RETURN_IF_ERROR(co_await acquire_lock(locks_, lock, policy));
+      CO_RETURN_IF_ERROR(co_await acquire_lock(lock, policy));
       continue;
     }
-    LockTarget partition = make_partition_target(table, key.partition);
-    if (partition_locks.empty() || partition_locks.back().target != partition) {
-      const bool is_shared = key.mode <= LockMode::kRowShare;
-      partition_locks.push_back(
-          {std::move(partition), is_shared ? LockMode::kRowShare : LockMode::kRowExclusive});
-    }
+    LockMode& mode = partition_modes.try_emplace(key.partition, LockMode::kRowShare).first->second;
+    if (key.mode > LockMode::kRowShare) mode = LockMode::kRowExclusive;
     if (has_primary_key(table)) locks.push_back({make_key_target(table, key.key), key.mode});
   }
+  // All statements lock partitions first and in one order, so that no two of them deadlock there.
+  std::vector<LockUse> partition_locks;
+  for (const auto& [index, mode] : partition_modes)
+    partition_locks.push_back({make_partition_target(table, index), mode});
   locks.insert(locks.begin(), partition_locks.begin(), partition_locks.end());
   for (const LockTarget& value : unique_values)
     locks.push_back({value, LockMode::kAccessExclusive});
   CO_ASSIGN_OR_RETURN(const bool has_changed,
                       co_await acquire_locks(table, std::move(locks), LockMode::kRowShare, policy));
-  if (!has_changed || !were_read) co_return Status();
+  if (!has_changed || !were_read) {
+    for (const KeyLock& key : keys) {
+      if (key.use != KeyUse::kChangedRow || table.owns_partition(key.partition)) continue;
+      const LockUse lock{make_row_change_target(table, key.key), LockMode::kRowExclusive};
+      CO_RETURN_IF_ERROR(co_await acquire_lock(lock, policy));
+    }
+    co_return Status();
+  }
 
+  const std::unexpected<Error> conflict = report_conflict(table);
+  // A write of a whole partition or table does not record whether it has changed keys.
   partition_locks.push_back({make_table_target(table), LockMode::kRowShare});
   partition_locks.push_back(make_key_change_marker(table));
-  if (!statement_.has_restarted && !has_unread_change(table, partition_locks))
-    statement_.first_keys.emplace(keys.begin(), keys.end());
+  if (find_unread_change(table, partition_locks) != UnreadChange::kNone) co_return conflict;
+  std::vector<RowKey>& found_rows = statement_.found_rows.emplace();
+  for (const KeyLock& key : keys) {
+    if (key.use != KeyUse::kNewRow) found_rows.push_back(key);
+  }
+  co_return conflict;
+}
+
+bool RowLocker::may_have_row_writers(TableId table_id, std::uint32_t partition) const {
+  const OpenTable& table = write_set_.get_table(table_id);
+  if (statement_.has_restarted || table.owns_partition(partition)) return false;
+  const std::array<LockUse, 2> locks{{{make_partition_target(table, partition), LockMode::kShared},
+                                      {make_table_target(table), LockMode::kRowShare}}};
+  // A writer is in the history before it releases its lock.
+  return !locks_.is_available(locks[0].target, locks[0].mode) ||
+         find_unread_change(table, locks) != UnreadChange::kNone;
+}
+
+Task<Status> RowLocker::wait_for_row_writers(TableId table_id, std::span<const RowKey> keys) {
+  if (statement_.has_restarted) co_return Status();
+  const OpenTable& table = write_set_.get_table(table_id);
+  std::set<std::uint32_t> partitions;
+  // The writes that conflict with these locks count as changes.
+  std::vector<LockUse> locks;
+  const LockMode key_mode = pinned_snapshot_ ? LockMode::kRowShare : LockMode::kAccessShare;
+  for (const RowKey& key : keys) {
+    if (table.owns_partition(key.partition) || table.pending_rows.find_row(key) != nullptr)
+      continue;
+    if (partitions.insert(key.partition).second) {
+      locks.push_back({make_partition_target(table, key.partition), LockMode::kRowShare});
+      CO_RETURN_IF_ERROR(co_await wait_for_holders(locks.back()));
+    }
+    if (!has_primary_key(table)) continue;
+    const LockUse change_lock{make_row_change_target(table, key.key), LockMode::kShared};
+    CO_RETURN_IF_ERROR(co_await wait_for_holders(change_lock));
+    locks.push_back({make_key_target(table, key.key), key_mode});
+  }
+  if (locks.empty()) co_return Status();
+  locks.push_back({make_table_target(table), LockMode::kRowShare});
+  CO_RETURN_IF_ERROR(co_await wait_for_proposals(table, locks, LockWaitPolicy::kWait));
+  CO_RETURN_IF_ERROR(locks_.check_validity());
+  if (find_unread_change(table, locks) == UnreadChange::kNone) co_return Status();
   co_return report_conflict(table);
 }
 

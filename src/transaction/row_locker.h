@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -8,8 +10,12 @@
 
 namespace fenceline {
 
+/// What a statement does with a key. It has found a row for each but kNewRow.
+enum class KeyUse : std::uint8_t { kLockedRow, kChangedRow, kNewRow };
+
 struct KeyLock : RowKey {
   LockMode mode = LockMode::kAccessShare;
+  KeyUse use = KeyUse::kLockedRow;
 };
 
 /// Returns the lock of the value that `row` has in the unique `index` of `table`, or nothing if a
@@ -21,7 +27,8 @@ std::optional<LockTarget> make_unique_target(const TableState& table, const Inde
 /// the statement has read their newest state; see write_history.h.
 ///
 /// If it has not, a function fails with kSerializationFailure. Under READ COMMITTED, `take_restart`
-/// is then true, and the statement runs again with the locks that it has.
+/// is then true, and the statement runs again with the locks that it has. Before that run waits, it
+/// releases those that it has not requested again, so it waits as a first run would.
 class RowLocker {
  public:
   RowLocker(const Catalog& catalog, const ProposedVersions& proposed_versions, LockSet& locks,
@@ -36,17 +43,23 @@ class RowLocker {
 
   /// With `may_read_proposals`, an undecided commit of the locked rows becomes a predecessor.
   /// Otherwise the statement awaits its decision.
-  void begin_statement(bool may_read_proposals) { statement_ = {may_read_proposals}; }
-  bool take_restart() { return std::exchange(statement_.needs_restart, false); }
-  /// The keys of the statement's first run, if it has restarted and no row has changed its key.
-  /// PostgreSQL evaluates only those rows again.
-  const std::optional<std::vector<RowKey>>& get_first_keys() const { return statement_.first_keys; }
-  void discard_first_keys() { statement_.first_keys.reset(); }
+  /// `discard_effects` undoes what a run has changed in its session.
+  void begin_statement(bool may_read_proposals, std::function<void()> discard_effects = {});
+  /// Returns whether the statement must run again, and then begins that run.
+  bool take_restart();
+  /// Precedes a further run that the statement starts by itself.
+  void discard_run_effects() const {
+    if (statement_.discard_effects) statement_.discard_effects();
+  }
+  /// The rows that the previous run has found, if it has locked them all and none can have changed
+  /// its key in between. These are the rows that PostgreSQL checks again.
+  const std::optional<std::vector<RowKey>>& get_found_rows() const { return statement_.found_rows; }
 
-  /// `keys` are sorted. `were_read` is false if the statement does not depend on their state. In a
-  /// table without a primary key they are those of new rows, and only their partitions count.
+  /// Locks `keys` in their order. `were_read` is false if the statement does not depend on their
+  /// state. In a table without a primary key, only their partitions count.
   /// `unique_values` are the sorted locks of those that these rows gain or lose.
-  /// Errors: those of `LockSet::acquire_lock` too.
+  /// With kSkip, a statement restarts only once: a row that changes during a later run was locked
+  /// during that run, and counts as locked. Errors: those of `LockSet::acquire_lock` too.
   Task<Status> lock_keys(TableId table, std::span<const KeyLock> keys, bool were_read,
                          LockWaitPolicy policy = LockWaitPolicy::kWait,
                          std::span<const LockTarget> unique_values = {});
@@ -58,24 +71,46 @@ class RowLocker {
   Task<Result<bool>> try_lock_partitions(TableId table, std::span<const std::uint32_t> partitions);
   bool holds_keys(TableId table, std::uint32_t partition) const;
 
+  /// For the rows because of which ON CONFLICT DO NOTHING skips others. Awaits the transactions
+  /// that have changed them, keeps no lock, and reports a conflict if a row may be gone or, under
+  /// REPEATABLE READ, has changed. Has no effect after a restart: that run precedes the writers.
+  Task<Status> wait_for_row_writers(TableId table, std::span<const RowKey> keys);
+  /// Returns false only if `wait_for_row_writers` has no effect for any row of `partition`.
+  bool may_have_row_writers(TableId table, std::uint32_t partition) const;
+
   /// The locks under which the transaction has changed `table`.
   std::vector<LockUse> list_writes(const OpenTable& table) const;
 
  private:
   struct StatementState {
     bool may_read_proposals = true;
+    std::function<void()> discard_effects;
+    /// The row locks between these two counts are those of the earlier runs.
+    std::size_t initial_lock_count = 0;
+    std::size_t inherited_lock_count = 0;
+    /// The requests of the current run, if it has inherited locks.
+    std::set<std::pair<LockTarget, LockMode>> requested_locks;
     bool needs_restart = false;
     bool has_restarted = false;
-    std::optional<std::vector<RowKey>> first_keys;
+    std::optional<std::vector<RowKey>> found_rows;
   };
 
+  /// Whether rows have changed since they were read. kPossible if the writes are forgotten.
+  enum class UnreadChange : std::uint8_t { kNone, kPossible, kCertain };
+
+  Task<Status> acquire_lock(const LockUse& lock, LockWaitPolicy policy);
+  /// Acquires `lock` only if that waits, and releases it at once.
+  Task<Status> wait_for_holders(LockUse lock);
   /// Returns whether rows under `locks` or `table_mode` have changed since they were read. After
   /// an error, none of the new locks is held.
   Task<Result<bool>> acquire_locks(const OpenTable& table, std::vector<LockUse> locks,
                                    LockMode table_mode, LockWaitPolicy policy);
-  Task<Status> wait_for_writers(const OpenTable& table, std::span<const LockUse> locks,
-                                LockWaitPolicy policy);
-  bool has_unread_change(const OpenTable& table, std::span<const LockUse> locks) const;
+  Task<Status> wait_for_proposals(const OpenTable& table, std::span<const LockUse> locks,
+                                  LockWaitPolicy policy);
+  ReadPosition get_read_position(const OpenTable& table) const;
+  UnreadChange find_unread_change(const OpenTable& table, std::span<const LockUse> locks) const;
+  /// Returns those of `locks` that the current run has acquired.
+  std::vector<LockUse> select_new_locks(std::span<const LockUse> locks) const;
   std::unexpected<Error> report_conflict(const OpenTable& table);
 
   const Catalog& catalog_;

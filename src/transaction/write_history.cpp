@@ -3,12 +3,32 @@
 #include <algorithm>
 
 namespace fenceline {
+namespace {
+
+constexpr std::size_t kBucketCount = std::size_t{1} << 16;
+/// For each kind and mode of a lock.
+constexpr std::size_t kBucketsPerTable = 256;
+
+std::uint16_t compute_bucket_index(const LockTarget& target, std::size_t hash, LockMode mode) {
+  return absl::HashOf(target.kind, target.name, hash % kBucketsPerTable, mode) % kBucketCount;
+}
+
+}  // namespace
 
 ConflictingWrites WriteHistory::find_writes(std::span<const LockUse> locks,
                                             ReadPosition position) const {
-  ConflictingWrites result{.forgotten_lsn = forgotten_lsn_};
+  ConflictingWrites result{.forgotten_lsn = expired_lsn_};
   for (const LockUse& lock : locks) {
-    const auto writes = writes_.find(absl::HashOf(lock.target));
+    const std::size_t hash = absl::HashOf(lock.target);
+    for (std::uint8_t index = 0;
+         position.lsn < last_evicted_lsn_ && LockMode{index} <= LockMode::kAccessExclusive;
+         ++index) {
+      const LockMode mode{index};
+      if (mode == kLayoutChangeMode || !conflicts_with(lock.mode, make_mode_set(mode))) continue;
+      result.forgotten_lsn = std::max(result.forgotten_lsn,
+                                      evicted_lsns_[compute_bucket_index(lock.target, hash, mode)]);
+    }
+    const auto writes = writes_.find(hash);
     if (writes == writes_.end()) continue;
     for (const auto& [record, mode] : writes->second) {
       if (!conflicts_with(lock.mode, make_mode_set(mode))) continue;
@@ -34,6 +54,7 @@ void WriteHistory::add_proposal(const ProposalPointer& proposal, std::span<const
       continue;
     recorded.push_back({record, write.mode});
     record->target_hashes.push_back(hash);
+    record->bucket_indexes.push_back(compute_bucket_index(write.target, hash, write.mode));
   }
   undecided_.emplace(proposal, record);
 }
@@ -73,7 +94,15 @@ void WriteHistory::record_decision(const ProposalPointer& proposal, Lsn oldest_p
          (committed_.front()->lsn <= oldest_pinned_lsn || committed_write_count_ > capacity_)) {
     const Record& oldest = *committed_.front();
     remove_writes(oldest);
-    forgotten_lsn_ = std::max(forgotten_lsn_, oldest.lsn.value());
+    const Lsn lsn = oldest.lsn.value();
+    if (lsn <= oldest_pinned_lsn) {
+      expired_lsn_ = std::max(expired_lsn_, lsn);
+    } else {
+      last_evicted_lsn_ = std::max(last_evicted_lsn_, lsn);
+      evicted_lsns_.resize(kBucketCount);
+      for (const std::uint16_t index : oldest.bucket_indexes)
+        evicted_lsns_[index] = std::max(evicted_lsns_[index], lsn);
+    }
     committed_write_count_ -= oldest.target_hashes.size();
     committed_.pop_front();
   }

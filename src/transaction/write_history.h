@@ -52,7 +52,7 @@ struct ConflictingWrites {
   bool has_discarded_proposal = false;
   /// Whether one changed rows, and is not in the version that the statement has read.
   bool has_unread_change = false;
-  /// Writes up to this position may be forgotten.
+  /// Such writes up to this position may be forgotten.
   Lsn forgotten_lsn;
 };
 
@@ -78,6 +78,8 @@ class WriteHistory {
     std::uint64_t index = 0;
     std::optional<Lsn> lsn;
     std::vector<std::size_t> target_hashes;
+    /// Indexes in `evicted_lsns_`.
+    std::vector<std::uint16_t> bucket_indexes;
   };
 
   struct Write {
@@ -94,7 +96,12 @@ class WriteHistory {
   std::deque<std::shared_ptr<const Record>> committed_;
   std::size_t committed_write_count_ = 0;
   std::uint64_t proposal_count_ = 0;
-  Lsn forgotten_lsn_;
+  /// The last position that was forgotten because each snapshot in use had it.
+  Lsn expired_lsn_;
+  /// The last position that was forgotten for lack of capacity, overall and for each bucket of
+  /// writes. A table has few of the buckets, so its load leaves other tables' positions unchanged.
+  Lsn last_evicted_lsn_;
+  std::vector<Lsn> evicted_lsns_;
 };
 
 }  // namespace fenceline

@@ -1,5 +1,7 @@
 #include "sql/activity/advisory_locks.h"
 
+#include <ranges>
+
 #include "sql/activity/activity_registry.h"
 
 namespace fenceline {
@@ -47,7 +49,7 @@ Status AdvisoryLocks::end_request(Entry entry, LockScope scope, Status status) {
   if (!status) {
     release_if_unused(entry);
   } else if (scope == LockScope::kSession) {
-    ++uses.session_count;
+    set_session_count(entry, uses.session_count + 1);
   } else if (!std::exchange(uses.is_held_by_transaction, true)) {
     transaction_locks_.push_back(entry);
   }
@@ -77,7 +79,10 @@ Task<Status> AdvisoryLocks::wait_for_lock(AdvisoryRequest request,
   co_return end_request(entry, request.scope, std::move(status));
 }
 
-Task<Status> AdvisoryLocks::acquire_lock(AdvisoryRequest request) {
+Task<Status> AdvisoryLocks::acquire_lock(AdvisoryRequest request,
+                                         std::shared_ptr<MemoryAccount> statement_memory) {
+  std::shared_ptr<InactiveMemoryScope> scope = inactive_memory_.lock();
+  if (!scope) inactive_memory_ = scope = std::make_shared<InactiveMemoryScope>(statement_memory);
   if (!wait_interruption_) wait_interruption_ = std::make_shared<Interruption>();
   const std::shared_ptr<Interruption> interruption = wait_interruption_;
   co_return co_await wait_for_lock(std::move(request), *interruption);
@@ -89,22 +94,19 @@ Task<Status> AdvisoryLocks::acquire_deferred_lock(const Interruption& interrupti
 
 void AdvisoryLocks::cancel_waits() {
   deferred_request_.reset();
+  inactive_memory_.reset();
   if (wait_interruption_) std::exchange(wait_interruption_, nullptr)->is_canceled = true;
 }
 
 bool AdvisoryLocks::release_session_lock(const AdvisoryLock& lock) {
   const auto entry = uses_.find(lock);
   if (entry == uses_.end() || entry->second.session_count == 0) return false;
-  --entry->second.session_count;
-  release_if_unused(entry);
+  set_session_count(entry, entry->second.session_count - 1);
   return true;
 }
 
 void AdvisoryLocks::release_session_locks() {
-  for (auto entry = uses_.begin(); entry != uses_.end();) {
-    entry->second.session_count = 0;
-    release_if_unused(entry++);
-  }
+  for (auto entry = uses_.begin(); entry != uses_.end();) set_session_count(entry++, 0);
 }
 
 void AdvisoryLocks::release_transaction_locks(std::size_t kept_count) {
@@ -115,9 +117,57 @@ void AdvisoryLocks::release_transaction_locks(std::size_t kept_count) {
   }
 }
 
+void AdvisoryLocks::begin_statement(bool defers_releases) {
+  end_statement();
+  statement_ = {defers_releases, transaction_locks_.size()};
+}
+
+bool AdvisoryLocks::discard_run() {
+  StatementState& statement = statement_.value();
+  for (const auto& [lock, count] : statement.session_counts) {
+    const auto entry = uses_.find(lock);
+    if (entry == uses_.end() || !entry->second.is_granted) return false;
+  }
+  for (const auto& [lock, count] : std::exchange(statement.session_counts, {})) {
+    const auto entry = uses_.find(lock);
+    retain_lock(entry);
+    entry->second.session_count = count;
+  }
+  for (const auto entry : transaction_locks_ | std::views::drop(statement.transaction_lock_count))
+    retain_lock(entry);
+  release_transaction_locks(statement.transaction_lock_count);
+  return true;
+}
+
+void AdvisoryLocks::end_statement() {
+  const std::optional<StatementState> statement = std::exchange(statement_, std::nullopt);
+  if (!statement) return;
+  for (const auto entry : statement->retained_locks) {
+    entry->second.is_retained = false;
+    release_if_unused(entry);
+  }
+}
+
+void AdvisoryLocks::set_session_count(Entry entry, std::uint64_t count) {
+  const std::uint64_t previous_count = std::exchange(entry->second.session_count, count);
+  if (statement_) {
+    const auto initial = statement_->session_counts.try_emplace(entry->first, previous_count).first;
+    if (statement_->defers_releases && count < initial->second) retain_lock(entry);
+    if (count == initial->second) statement_->session_counts.erase(initial);
+  }
+  release_if_unused(entry);
+}
+
+void AdvisoryLocks::retain_lock(Entry entry) {
+  if (!std::exchange(entry->second.is_retained, true))
+    statement_.value().retained_locks.push_back(entry);
+}
+
 void AdvisoryLocks::release_if_unused(Entry entry) {
   const auto& [lock, uses] = *entry;
-  if (uses.session_count > 0 || uses.is_held_by_transaction || uses.request_count > 0) return;
+  if (uses.session_count > 0 || uses.is_held_by_transaction || uses.request_count > 0 ||
+      uses.is_retained)
+    return;
   if (uses.is_granted)
     registry_.find_lock_table()->release_lock(owner_, make_target(lock), make_mode_set(lock.mode));
   uses_.erase(entry);

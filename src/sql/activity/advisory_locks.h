@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "common/inactive_memory_scope.h"
 #include "common/memory_budget.h"
 #include "transaction/lock_table.h"
 
@@ -44,8 +45,10 @@ class AdvisoryLocks {
   /// Errors: kReadOnlyTransaction unless this server is the primary; kOutOfMemory.
   [[nodiscard]] Result<bool> try_acquire_lock(const AdvisoryRequest& request);
   /// For a query thread, which can outlive its statement: the wait ends at `cancel_waits`.
+  /// `statement_memory` is inactive during the wait.
   /// Errors: those of `try_acquire_lock` and `LockTable::acquire_lock`.
-  Task<Status> acquire_lock(AdvisoryRequest request);
+  Task<Status> acquire_lock(AdvisoryRequest request,
+                            std::shared_ptr<MemoryAccount> statement_memory);
 
   /// Lets a statement that does nothing after `request` wait without a thread. The session calls
   /// `acquire_deferred_lock` before it sends the row.
@@ -62,6 +65,15 @@ class AdvisoryLocks {
   /// cancels the waits.
   void release_transaction_locks(std::size_t kept_count);
 
+  /// These three are for a statement that can run again. With `defers_releases`, a lock that it
+  /// releases stays in the `LockTable` until `end_statement`. A new object is within a statement.
+  void begin_statement(bool defers_releases);
+  /// Undoes the acquisitions and releases of the statement so far. Each lock stays in the
+  /// `LockTable` until `end_statement`: the next run must not await it behind a session that awaits
+  /// the statement's row locks. Returns false, and has no effect, if a release cannot be undone.
+  bool discard_run();
+  void end_statement();
+
   /// Whether the session holds and awaits no lock.
   bool is_empty() const { return uses_.empty() && !deferred_request_; }
   bool are_lost() const;
@@ -74,14 +86,27 @@ class AdvisoryLocks {
     /// Another thread can grant a request before its waiter resumes.
     std::uint32_t request_count = 0;
     bool is_granted = false;
+    /// Whether it is in `StatementState::retained_locks`.
+    bool is_retained = false;
   };
   using Entry = std::map<AdvisoryLock, Uses>::iterator;
+
+  struct StatementState {
+    bool defers_releases = false;
+    std::size_t transaction_lock_count = 0;
+    /// The initial value of each `Uses::session_count` that differs from it.
+    std::map<AdvisoryLock, std::uint64_t> session_counts;
+    std::vector<Entry> retained_locks;
+  };
 
   Result<Entry> begin_request(const AdvisoryLock& lock);
   /// `status` is the answer of the `LockTable`.
   Status end_request(Entry entry, LockScope scope, Status status);
   Task<Status> wait_for_lock(AdvisoryRequest request, const Interruption& interruption);
   void cancel_waits();
+  /// Can erase `entry`.
+  void set_session_count(Entry entry, std::uint64_t count);
+  void retain_lock(Entry entry);
   void release_if_unused(Entry entry);
 
   const ActivityRegistry& registry_;
@@ -94,6 +119,9 @@ class AdvisoryLocks {
   std::optional<AdvisoryRequest> deferred_request_;
   /// Null unless `acquire_lock` has followed `cancel_waits`.
   std::shared_ptr<Interruption> wait_interruption_;
+  /// Shared by the concurrent calls of `acquire_lock`.
+  std::weak_ptr<InactiveMemoryScope> inactive_memory_;
+  std::optional<StatementState> statement_ = StatementState{};
   MemoryReservation memory_{"advisory locks"};
 };
 

@@ -1,5 +1,6 @@
 #include "sql/dialect/statement_translation.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "sql/dialect/binder/type_rules.h"
@@ -58,6 +59,26 @@ std::vector<RequiredBound> find_required_bounds(const BoundQuery& query) {
   return bounds;
 }
 
+bool is_row_local(const BoundStatement& statement) {
+  const auto has_subquery = [](Bound expression) { return expression->flags.has_subquery; };
+  const BoundQuery* query = statement.query;
+  const BoundChange* change = statement.change;
+  const Bound where = query != nullptr ? query->where : change->where;
+  if (statement.reads_catalog ||
+      (where != nullptr && (has_subquery(where) || where->flags.is_volatile))) {
+    return false;
+  }
+  if (query != nullptr) {
+    return query->from.size() == 1 && query->from[0]->kind == BoundFromKind::kTable &&
+           query->limit == nullptr && query->offset == nullptr &&
+           std::ranges::none_of(query->outputs, has_subquery, &BoundOutput::expression);
+  }
+  // INSERT and MERGE have a FROM item.
+  return change->from.empty() && change->assigned_subqueries.empty() &&
+         std::ranges::none_of(change->actions[0].new_row, has_subquery) &&
+         std::ranges::none_of(change->returning, has_subquery, &BoundOutput::expression);
+}
+
 }  // namespace
 
 Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
@@ -82,12 +103,18 @@ Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
   if (statement.locks_rows) result.row_lock = statement.row_lock;
   result.reads_catalog = statement.reads_catalog;
   result.sequences = statement.sequences;
+  result.is_row_local = is_row_local(statement);
   if (const BoundChange* change = statement.change) {
     result.has_conflict_clause = change->on_conflict.has_value();
     result.skips_conflicts = change->on_conflict && change->conflict_columns.empty();
     result.has_row_ids = statement.kind != RelationUse::kInsert ||
                          (change->on_conflict && change->on_conflict->kind);
   } else {
+    result.is_volatile = statement.query->is_volatile;
+    result.has_order_by = !statement.query->order_by.empty();
+    result.has_set_returning_call = std::ranges::any_of(
+        statement.query->outputs,
+        [](const BoundOutput& output) { return output.expression->flags.has_unnest; });
     result.required_values = find_required_values(*statement.query);
     result.required_bounds = find_required_bounds(*statement.query);
   }

@@ -52,6 +52,13 @@ struct TranslatedStatement {
   bool has_conflict_clause = false;
   /// Whether the caller must apply ON CONFLICT DO NOTHING, for all keys of the table.
   bool skips_conflicts = false;
+  /// Whether each row of the target alone decides whether the statement takes it, and the statement
+  /// reads no other row. Then a second run for the rows of the first is PostgreSQL's recheck.
+  bool is_row_local = false;
+  /// These three are about a SELECT. The last two disregard its subqueries.
+  bool is_volatile = false;
+  bool has_order_by = false;
+  bool has_set_returning_call = false;
   std::optional<RowLockClause> row_lock;
   /// Set for a SELECT with LIMIT or OFFSET. If it has only LIMIT, the count starts at this index of
   /// `duckdb_sql`.

@@ -18,7 +18,8 @@ AdvisoryLock make_lock(Call call, LockMode mode) {
   return {std::move(key), mode};
 }
 
-Task<Status> acquire_or_defer_lock(AdvisoryRequest request, Backend& backend) {
+Task<Status> acquire_or_defer_lock(AdvisoryRequest request, Backend& backend,
+                                   std::shared_ptr<MemoryAccount> memory) {
   const std::shared_ptr<AdvisoryLocks> locks = backend.get_advisory_locks();
   CO_ASSIGN_OR_RETURN(const bool is_granted, locks->try_acquire_lock(request));
   if (is_granted) co_return Status();
@@ -34,7 +35,7 @@ Task<Status> acquire_or_defer_lock(AdvisoryRequest request, Backend& backend) {
                          "call the function in a SELECT of its own",
                          kMaxBlockedThreadCount);
   }
-  co_return co_await locks->acquire_lock(std::move(request));
+  co_return co_await locks->acquire_lock(std::move(request), std::move(memory));
 }
 
 Task<> store_status(Task<Status> task, Status& status) { status = co_await std::move(task); }
@@ -45,7 +46,7 @@ Value acquire_lock(Call call) {
                                 call.context.settings->lock_timeout};
   Status status;
   visit_own_backend(call, [&](Backend& backend) {
-    return store_status(acquire_or_defer_lock(request, backend), status);
+    return store_status(acquire_or_defer_lock(request, backend, call.context.memory), status);
   });
   get_or_throw(status);
   return "";

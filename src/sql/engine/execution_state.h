@@ -19,6 +19,8 @@
 
 namespace fenceline {
 
+class ConflictingRows;
+
 /// One relation of a running statement: a stored table, or the rows of a system view.
 struct ScanSource {
   std::string name;
@@ -51,6 +53,8 @@ struct ExecutionState final : duckdb::ClientContextState {
   /// Indexed like `BoundStatement::sequences`. Absent where the name is computed.
   std::vector<std::optional<AccessedSequence>> sequences;
   mutable SequenceCalls sequence_calls;
+  /// Null unless the statement has ON CONFLICT.
+  std::shared_ptr<ConflictingRows> conflicting_rows;
   /// By counter ID. Empty unless the statement reads pg_sequences.
   std::map<std::string, SequencePosition> sequence_positions;
   /// Indexed by the argument of the scan function.

@@ -17,6 +17,7 @@
 #include "sql/engine/duckdb_instance.h"
 #include "sql/engine/session_functions.h"
 #include "sql/engine/write/conflict_filter.h"
+#include "sql/engine/write/conflicting_rows.h"
 #include "sql/engine/write/row_locking.h"
 #include "sql/engine/write/row_modification.h"
 #include "sql/query/name_resolution.h"
@@ -221,6 +222,7 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
   ExecutionState& state = *request.state;
   state.read_executor = duckdb_.get_read_executor();
   state.scan_slots = duckdb_.get_scan_slots();
+  if (statement_.has_conflict_clause) state.conflicting_rows = std::make_shared<ConflictingRows>();
   const bool needs_objects = needs_catalog_objects(statement_, relations_);
   StatementContext catalog_context = context;
   if (context.latest_snapshot && reads_catalog()) {
@@ -287,26 +289,25 @@ Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start_query(
 
 Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start(const StatementContext& context,
                                                             std::span<const Value> parameters) {
-  // After a restart, joins and subqueries read the new position. With only the rows of the first
-  // run, the result would be that of neither position. The target counts as one table that is read.
-  if (get_write_target() != nullptr && std::ranges::count(relations_.dependencies, kSelectPrivilege,
-                                                          &TableDependency::privileges) > 1)
-    context.transaction->get_row_locker().discard_first_keys();
   if (kind_ == QueryKind::kSelect && statement_.row_lock) {
     const LockingQuery query =
         std::bind_front(&GeneralPlan::start_query, this, std::cref(context), parameters);
-    co_return co_await lock_selected_rows(*this, *statement_.row_lock,
-                                          statement_.limit_position.has_value(), query, context);
+    const LockingSource description{*statement_.row_lock, statement_.limit_position.has_value(),
+                                    statement_.has_order_by, statement_.is_row_local};
+    co_return co_await lock_selected_rows(*this, description, query, context);
   }
-  CO_ASSIGN_OR_RETURN(auto stream, co_await start_query(context, parameters, std::nullopt));
+  CO_ASSIGN_OR_RETURN(DuckDbRequest request, co_await create_request(context, parameters));
+  const ChangeSource description{statement_.has_row_ids, statement_.is_row_local,
+                                 request.state->conflicting_rows};
+  std::unique_ptr<RowStream> stream =
+      std::make_unique<DuckDbStream>(duckdb_, std::move(request), context);
   if (kind_ == QueryKind::kSelect) co_return stream;
   if (kind_ == QueryKind::kExplain) co_return co_await format_explanation(*stream);
   if (statement_.skips_conflicts) {
     CO_ASSIGN_OR_RETURN(const ScanSource target,
                         co_await open_table(context, get_write_target()->name));
-    stream = skip_conflicting_rows(std::move(stream), target.name, target.table, context);
+    stream = skip_conflicting_rows(std::move(stream), *get_write_target(), target.table, context);
   }
-  const ChangeSource description{statement_.has_row_ids, statement_.has_conflict_clause};
   co_return co_await modify_rows(*this, description, *stream, context);
 }
 

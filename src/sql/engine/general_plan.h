@@ -42,6 +42,8 @@ class GeneralPlan final : public QueryPlan {
   const TableDependency* get_write_target() const override;
   bool is_blind_insert() const override;
   bool reads_catalog() const override;
+  bool is_volatile() const override { return statement_.is_volatile; }
+  bool has_set_returning_call() const override { return statement_.has_set_returning_call; }
   std::size_t get_memory_size() const override {
     return sizeof(*this) + 2 * statement_.duckdb_sql.size() +
            statement_.required_values.capacity() * sizeof(RequiredValue);

@@ -10,19 +10,16 @@
 #include <algorithm>
 #include <boost/asio/execution.hpp>
 #include <fstream>
-#include <ranges>
 
 namespace fenceline {
 namespace {
 
 namespace execution = asio::execution;
 
-thread_local const LifoThreadPool* current_pool = nullptr;
-
-Duration read_cpu_time(std::jthread& thread) {
+Duration read_cpu_time(pthread_t thread) {
   clockid_t clock{};
   timespec time{};
-  if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+  if (pthread_getcpuclockid(thread, &clock) == 0) clock_gettime(clock, &time);
   return absl::ToChronoNanoseconds(absl::DurationFromTimespec(time));
 }
 
@@ -34,13 +31,33 @@ bool is_runnable(pid_t thread_id) {
 
 }  // namespace
 
+thread_local LifoThreadPool* LifoThreadPool::current_pool_ = nullptr;
+thread_local LifoThreadPool::Worker* LifoThreadPool::current_worker_ = nullptr;
+
+LifoThreadPool::BlockingScope::BlockingScope() {
+  if (current_pool_ == nullptr) return;
+  const std::scoped_lock lock(current_pool_->mutex_);
+  --current_pool_->running_count_;
+  ++current_pool_->blocked_count_;
+  current_worker_->start_time = kNoDeadline;
+  current_pool_->wake_threads(1);
+}
+
+LifoThreadPool::BlockingScope::~BlockingScope() {
+  if (current_pool_ == nullptr) return;
+  const std::scoped_lock lock(current_pool_->mutex_);
+  ++current_pool_->running_count_;
+  --current_pool_->blocked_count_;
+  current_worker_->start_time = Clock::now();
+}
+
 /// Implements asio's executor concept. `asio::dispatch` from one of the pool's threads calls the
 /// function at once.
 struct LifoThreadPool::PoolExecutor {
   asio::execution_context& query(execution::context_t) const noexcept { return *pool; }
   PoolExecutor require(execution::blocking_t::never_t) const noexcept { return {pool, false}; }
   void execute(auto function) const {
-    if (may_block && current_pool == pool) return function();
+    if (may_block && current_pool_ == pool) return function();
     pool->push_function(std::move(function));
   }
   friend bool operator==(const PoolExecutor&, const PoolExecutor&) noexcept = default;
@@ -79,12 +96,14 @@ bool LifoThreadPool::has_queued_functions() const {
 
 std::size_t LifoThreadPool::count_long_functions(TimePoint time, Duration min_cpu_time) {
   std::size_t count = 0;
-  for (auto&& [worker, thread] : std::views::zip(workers_, threads_)) {
+  for (std::size_t index = 0;; ++index) {
     std::unique_lock lock(mutex_);
+    if (index == workers_.size()) break;
+    Worker& worker = workers_[index];
     const TimePoint start_time = worker.start_time;
     lock.unlock();
     if (start_time == kNoDeadline) continue;
-    const Duration cpu_time = read_cpu_time(thread);
+    const Duration cpu_time = read_cpu_time(worker.handle);
     if (std::exchange(worker.observed_start_time, start_time) != start_time) {
       worker.observed_cpu_time = cpu_time;
     } else if (start_time < time && (cpu_time - worker.observed_cpu_time >= min_cpu_time ||
@@ -96,22 +115,27 @@ std::size_t LifoThreadPool::count_long_functions(TimePoint time, Duration min_cp
 }
 
 void LifoThreadPool::set_concurrency(std::size_t concurrency) {
-  while (threads_.size() < concurrency) add_thread();
   const std::scoped_lock lock(mutex_);
-  for (; concurrency_ < concurrency && !idle_threads_.empty(); ++concurrency_) {
+  const std::size_t previous_concurrency = std::exchange(concurrency_, concurrency);
+  if (concurrency > previous_concurrency) wake_threads(concurrency - previous_concurrency);
+}
+
+void LifoThreadPool::wake_threads(std::size_t count) {
+  while (!is_stopped_ && threads_.size() < concurrency_ + blocked_count_) add_thread();
+  for (; count > 0 && !idle_threads_.empty(); --count) {
     idle_threads_.back()->notify_one();
     idle_threads_.pop_back();
   }
-  concurrency_ = concurrency;
 }
 
 void LifoThreadPool::add_thread() {
-  const std::scoped_lock lock(mutex_);
   threads_.emplace_back([this, &worker = workers_.emplace_back()] {
     pthread_setname_np(pthread_self(), name_.c_str());
     // Linux applies this to the calling thread only.
     setpriority(PRIO_PROCESS, 0, niceness_);
-    current_pool = this;
+    current_pool_ = this;
+    current_worker_ = &worker;
+    worker.handle = pthread_self();
     worker.thread_id = static_cast<pid_t>(syscall(SYS_gettid));
     run_functions(worker);
   });

@@ -2,6 +2,7 @@
 #include "common/interruptible_wait.h"
 #include "sql/dialect/sql_exception.h"
 #include "sql/engine/catalog/catalog_objects.h"
+#include "sql/engine/lifo_thread_pool.h"
 #include "sql/engine/session_functions.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
@@ -30,8 +31,9 @@ AccessedSequence get_sequence(Call call, std::uint8_t accepted_privileges) {
   return *std::move(sequence);
 }
 
-/// Blocks the query thread, as pg_sleep() does. The write needs none.
+/// Blocks the query thread, which its pool replaces. The write needs none.
 void wait_for_write(Call call, const SequenceAllocator::PendingWrite& write) {
+  const LifoThreadPool::BlockingScope scope;
   get_or_throw(
       get_or_throw(run_to_completion(wait_interruptibly(write, *call.context.interruption))));
 }

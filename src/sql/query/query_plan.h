@@ -82,6 +82,10 @@ class QueryPlan {
   virtual bool is_blind_insert() const { return false; }
   /// Whether a system view or a catalog function can show tables that are not its dependencies.
   virtual bool reads_catalog() const { return false; }
+  /// Whether it is a SELECT that calls a volatile function, which can change the session.
+  virtual bool is_volatile() const { return false; }
+  /// Whether its select list has a set-returning call.
+  virtual bool has_set_returning_call() const { return false; }
   /// An estimate, which bounds the plan cache.
   virtual std::size_t get_memory_size() const = 0;
 

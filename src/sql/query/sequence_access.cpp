@@ -11,25 +11,48 @@
 namespace fenceline {
 
 void SessionSequences::record_value(TableId sequence, std::int64_t value, bool is_generated) {
-  const std::scoped_lock lock(mutex_);
-  values_[sequence] = value;
-  if (is_generated) last_sequence_ = sequence;
+  const std::scoped_lock lock(values_->mutex);
+  if (run_ && run_->is_discarded) return;
+  const auto [entry, is_new] = values_->by_sequence.try_emplace(sequence);
+  if (run_) {
+    run_->values.try_emplace(sequence, is_new ? std::nullopt : std::optional(entry->second));
+    if (!run_->last_sequence) run_->last_sequence = values_->last_sequence;
+  }
+  entry->second = value;
+  if (is_generated) values_->last_sequence = sequence;
 }
 
 TableId SessionSequences::get_last_sequence() const {
-  const std::scoped_lock lock(mutex_);
-  return last_sequence_;
+  const std::scoped_lock lock(values_->mutex);
+  return values_->last_sequence;
 }
 
 std::optional<std::int64_t> SessionSequences::find_value(TableId sequence) const {
-  const std::scoped_lock lock(mutex_);
-  const auto entry = values_.find(sequence);
-  return entry == values_.end() ? std::nullopt : std::optional(entry->second);
+  const std::scoped_lock lock(values_->mutex);
+  const auto entry = values_->by_sequence.find(sequence);
+  return entry == values_->by_sequence.end() ? std::nullopt : std::optional(entry->second);
 }
 
 void SessionSequences::discard_values() {
-  const std::scoped_lock lock(mutex_);
-  values_.clear();
+  const std::scoped_lock lock(values_->mutex);
+  values_->by_sequence.clear();
+}
+
+std::shared_ptr<SessionSequences> SessionSequences::begin_run() const {
+  auto handle = std::make_shared<SessionSequences>(allocator_);
+  handle->values_ = values_;
+  handle->run_.emplace(Run{});
+  return handle;
+}
+
+void SessionSequences::discard_run() {
+  const std::scoped_lock lock(values_->mutex);
+  if (!run_ || std::exchange(run_->is_discarded, true)) return;
+  for (const auto& [sequence, value] : run_->values) {
+    values_->by_sequence.erase(sequence);
+    if (value) values_->by_sequence.emplace(sequence, *value);
+  }
+  values_->last_sequence = run_->last_sequence.value_or(values_->last_sequence);
 }
 
 Result<SequenceAllocator*> get_allocator(const StatementContext& context,

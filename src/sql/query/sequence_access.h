@@ -10,7 +10,7 @@
 /// How statements name and use sequences.
 namespace fenceline {
 
-/// The values of currval() and lastval() in one session. Thread-safe.
+/// A handle to the values of currval() and lastval() in one session. Thread-safe.
 class SessionSequences {
  public:
   /// `allocator` is null on a replica.
@@ -25,11 +25,30 @@ class SessionSequences {
   TableId get_last_sequence() const;
   void discard_values();
 
+  /// Returns another handle to the same values, for one run of a statement.
+  std::shared_ptr<SessionSequences> begin_run() const;
+  /// For a result of `begin_run`, undoes its calls of `record_value`. It also ignores later ones,
+  /// because a query thread can outlive its run.
+  void discard_run();
+
  private:
+  struct Values {
+    std::mutex mutex;
+    std::map<TableId, std::int64_t> by_sequence;
+    TableId last_sequence;
+  };
+
+  /// What a run has replaced.
+  struct Run {
+    std::map<TableId, std::optional<std::int64_t>> values;
+    std::optional<TableId> last_sequence;
+    bool is_discarded = false;
+  };
+
   SequenceAllocator* const allocator_;
-  mutable std::mutex mutex_;
-  std::map<TableId, std::int64_t> values_;
-  TableId last_sequence_;
+  std::shared_ptr<Values> values_ = std::make_shared<Values>();
+  /// Requires the mutex of `values_`.
+  std::optional<Run> run_;
 };
 
 /// Errors: kReadOnlyTransaction, naming `function`.

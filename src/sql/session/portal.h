@@ -56,6 +56,9 @@ class Portal {
   /// Returns true in place of a `fetch_batch` that would return nothing. False tells nothing.
   virtual bool try_finish() { return false; }
 
+  /// See `QueryPlan`.
+  virtual bool has_set_returning_call() const { return false; }
+
   /// The memory in which to encode the long rows of the last batch. Null for that of the session.
   virtual StatementMemory* find_statement_memory() { return nullptr; }
 

@@ -1,12 +1,16 @@
 #include "sql/session/query_portal.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "sql/dialect/foreign_keys/reference_enforcement.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
+#include "sql/query/sequence_access.h"
 #include "sql/query/table_locking.h"
 #include "sql/session/row_size.h"
 #include "sql/session/session_state.h"
@@ -49,6 +53,7 @@ QueryPortal::QueryPortal(SessionState& session, std::shared_ptr<PlannedQuery> qu
       context_(std::move(context)),
       parameters_(std::move(parameters)) {
   context_.memory = memory_.get_account();
+  if (!is_read() || plan_->is_volatile()) context_.sequences = context_.sequences->begin_run();
   pending_memory_.set_account(context_.memory);
   memory_size = sizeof(*this) + plan_->get_memory_size() + get_values_size(parameters_);
 }
@@ -70,6 +75,9 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
   } else if (!std::exchange(has_started_, true)) {
     const StatementMemory::ActiveScope activity(memory_);
     memory_.allow_restart();
+    std::optional<SessionEffects> effects;
+    if (plan_->is_volatile()) effects_ = &effects.emplace(session_, context_, false);
+    const absl::Cleanup reset_effects = [this] { effects_ = nullptr; };
     // This is `run_attempt`, without its two coroutine frames.
     Status status;
     if (!stream_) {
@@ -78,7 +86,7 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
     }
     if (EagerTask fetch = status ? fetch_first_rows() : EagerTask(); fetch.is_pending())
       status = co_await std::move(fetch).take_task();
-    if (!status) status = co_await restart_after_refusal(std::move(status), nullptr);
+    if (!status) status = co_await restart_after_refusal(std::move(status));
     context_.transaction = nullptr;
     CO_RETURN_IF_ERROR(std::move(status));
     memory_.forbid_restart();
@@ -151,19 +159,20 @@ Task<Status> QueryPortal::start_read_of_own_changes() {
   const StatementMemory::ActiveScope activity(memory_);
   memory_.allow_restart();
   Status status = co_await start_plan();
-  if (!status)
-    status = co_await restart_after_refusal(std::move(status), nullptr, &QueryPortal::start_plan);
+  if (!status) status = co_await restart_after_refusal(std::move(status), &QueryPortal::start_plan);
   context_.transaction = nullptr;
   bound_change_sequence_ = session_.transaction.get_change_sequence();
+  bound_view_versions_ = list_view_versions();
   co_return status;
 }
 
 void QueryPortal::resume_read_of_own_changes() {
-  if (std::exchange(bound_change_sequence_, {}) == session_.transaction.get_change_sequence()) {
+  if (std::exchange(bound_change_sequence_, {}) == session_.transaction.get_change_sequence() &&
+      bound_view_versions_ == list_view_versions()) {
     context_.transaction = session_.transaction.find_writer();
     return;
   }
-  // Another attempt would read the changes of later statements.
+  // Another attempt would read the changes or the position of later statements.
   has_started_ = true;
   memory_.forbid_restart();
 }
@@ -178,24 +187,38 @@ reply::Rows QueryPortal::get_read_rows() const {
   return rows;
 }
 
-Task<Status> QueryPortal::lock_write_target() {
+std::vector<ObjectReference> QueryPortal::list_view_versions() const {
+  std::vector<ObjectReference> versions;
+  const WriteSet& write_set = session_.transaction.find_writer()->get_write_set();
+  const auto add_version = [&](TableId id) {
+    if (write_set.is_shared(id)) versions.push_back(write_set.get_table(id).base->entry.version);
+  };
+  if (const reply::Rows rows = get_read_rows(); rows.tables) {
+    std::ranges::for_each(*rows.tables, add_version);
+  } else {
+    std::ranges::for_each(write_set.get_tables() | std::views::keys, add_version);
+  }
+  return versions;
+}
+
+bool QueryPortal::may_share_slot() const {
   const TableDependency& target = *plan_->get_write_target();
   // A statement that returns no rows and reads no other table can share a log slot with the
   // uncommitted change that it builds on. Two names of one table can diverge during a wait.
   const auto is_target = [&](const TableDependency& table) { return table.name == target.name; };
-  const bool may_share_slot = get_result_columns().empty() && !plan_->reads_catalog() &&
-                              std::ranges::all_of(plan_->get_table_dependencies(), is_target);
-  // In a block, a row count would await all proposals of the table instead of those of its rows.
-  writer_->get_row_locker().begin_statement(
-      may_share_slot &&
-      (plan_->is_blind_insert() || session_.transaction.get_status() == TransactionStatus::kIdle));
+  return get_result_columns().empty() && !plan_->reads_catalog() &&
+         std::ranges::all_of(plan_->get_table_dependencies(), is_target);
+}
+
+Task<Status> QueryPortal::lock_write_target() {
+  const TableDependency& target = *plan_->get_write_target();
   // EXPLAIN ANALYZE does not see the rows that it would have to lock.
   RelationLock lock = plan_->get_kind() == QueryKind::kExplain ? RelationLock() : kRowChangeLock;
   if (plan_->get_kind() == QueryKind::kSelect) lock.mode = LockMode::kRowShare;
   while (true) {
     CO_ASSIGN_OR_RETURN(const TableState table,
                         co_await lock_table(context_, target.name, target.privileges, lock));
-    if (may_share_slot) co_return Status();
+    if (may_share_slot()) co_return Status();
     CO_RETURN_IF_ERROR(co_await wait_before_read(context_, get_read_rows()));
     if (resolves_to_table(context_, target.name, table.entry.id)) co_return Status();
   }
@@ -218,11 +241,15 @@ Task<Status> QueryPortal::execute_write() {
         writer_->get_write_set().is_shared(plan_->get_write_target()->id));
     restart_point_ = restart_point ? &*restart_point : nullptr;
     if (restart_point) memory_.allow_restart();
+    SessionEffects effects(session_, context_, true);
+    effects_ = &effects;
+    const absl::Cleanup reset_restart = [this] {
+      restart_point_ = nullptr;
+      effects_ = nullptr;
+    };
     Status status = co_await run_with_account(context_.memory, run_write_attempt());
     if (!status && restart_point)
-      status = co_await restart_after_refusal(std::move(status), restart_point_,
-                                              &QueryPortal::run_write_attempt);
-    restart_point_ = nullptr;
+      status = co_await restart_after_refusal(std::move(status), &QueryPortal::run_write_attempt);
     status&& pending_rows_ ? memory_.forbid_restart() : memory_.release_grant();
     CO_RETURN_IF_ERROR(std::move(status));
   }
@@ -244,6 +271,12 @@ Task<Status> QueryPortal::execute_write() {
 }
 
 Task<Status> QueryPortal::run_write_attempt() {
+  RowLocker& locker = writer_->get_row_locker();
+  // In a block, a row count would await all proposals of the table instead of those of its rows.
+  locker.begin_statement(
+      may_share_slot() && (plan_->is_blind_insert() ||
+                           session_.transaction.get_status() == TransactionStatus::kIdle),
+      [this] { effects_->discard_run(); });
   while (true) {
     if (!plan_->is_blind_insert())
       CO_RETURN_IF_ERROR(co_await update_table_views(context_, get_read_rows()));
@@ -251,9 +284,10 @@ Task<Status> QueryPortal::run_write_attempt() {
     if (status && !writer_->get_references().statement.is_empty())
       co_return co_await enforce_statement_references(context_,
                                                       session_.transaction.get_constraint_modes());
-    if (!writer_->get_row_locker().take_restart()) co_return status;
+    if (!locker.take_restart()) co_return status;
     FENCELINE_ASSERT(!status && !stream_ && restart_point_ != nullptr);
     writer_->discard_changes_after(*restart_point_);
+    locker.discard_run_effects();
     CO_RETURN_IF_ERROR(context_.check_interrupts());
     CO_RETURN_IF_ERROR(co_await renew_context(context_));
     const TableDependency target = *plan_->get_write_target();
@@ -307,9 +341,7 @@ void QueryPortal::release_sent_rows() {
   if (!pending_rows_ && buffered_batches_.empty()) memory_.release_result();
 }
 
-Task<Status> QueryPortal::restart_after_refusal(Status status,
-                                                const Transaction::Savepoint* restart_point,
-                                                Attempt attempt) {
+Task<Status> QueryPortal::restart_after_refusal(Status status, Attempt attempt) {
   while (!status && status.error().code == ErrorCode::kOutOfMemory) {
     pending_rows_.reset();
     buffered_batches_.clear();
@@ -317,7 +349,8 @@ Task<Status> QueryPortal::restart_after_refusal(Status status,
     pending_memory_.set_account(nullptr);
     stream_.reset();
     context_.memory.reset();
-    if (restart_point != nullptr) writer_->roll_back_to(*restart_point);
+    if (effects_ != nullptr && !effects_->discard_run()) break;
+    if (restart_point_ != nullptr) writer_->roll_back_to(*restart_point_);
     CO_RETURN_IF_ERROR(co_await memory_.wait_for_restart(status.error(), *context_.interruption));
     context_.memory = memory_.get_account();
     pending_memory_.set_account(context_.memory);

@@ -7,6 +7,7 @@
 #include "common/eager_task.h"
 #include "common/statement_memory.h"
 #include "sql/session/planned_query.h"
+#include "sql/session/session_effects.h"
 #include "sql/session/session_portal.h"
 #include "transaction/transaction.h"
 
@@ -29,6 +30,7 @@ class QueryPortal final : public SessionPortal {
   }
   Task<Result<std::optional<RowBatch>>> fetch_batch(std::size_t max_row_count) override;
   bool try_finish() override;
+  bool has_set_returning_call() const override { return plan_->has_set_returning_call(); }
   Task<Status> buffer_rows() override;
   StatementMemory* find_statement_memory() override { return &memory_; }
   void release_sent_rows() override;
@@ -42,6 +44,10 @@ class QueryPortal final : public SessionPortal {
   /// Precedes the first fetch after `start_read_of_own_changes`.
   void resume_read_of_own_changes();
   reply::Rows get_read_rows() const;
+  /// The committed versions on which the transaction's views of the read tables are based.
+  std::vector<ObjectReference> list_view_versions() const;
+  /// Whether the write reads no table but its target, and returns no rows.
+  bool may_share_slot() const;
   /// Afterwards, the target's name resolves to a locked table in the snapshot of `context_`.
   Task<Status> lock_write_target();
   Task<Status> execute_write();
@@ -60,9 +66,8 @@ class QueryPortal final : public SessionPortal {
   /// Reserves the memory for sending the long rows of `batch`, while the statement can restart.
   Status reserve_long_rows(const RowBatch& batch);
   /// Handles the failure of an attempt: repeats it if it was refused memory that other statements
-  /// release. `restart_point` is null for a read.
-  Task<Status> restart_after_refusal(Status status, const Transaction::Savepoint* restart_point,
-                                     Attempt attempt = &QueryPortal::run_attempt);
+  /// release.
+  Task<Status> restart_after_refusal(Status status, Attempt attempt = &QueryPortal::run_attempt);
   Task<Status> update_plan();
 
   SessionState& session_;
@@ -72,6 +77,8 @@ class QueryPortal final : public SessionPortal {
   std::shared_ptr<Transaction> writer_;
   /// Set during `execute_write`, unless the write cannot start again.
   const Transaction::Savepoint* restart_point_ = nullptr;
+  /// Set while the statement can start again, unless it cannot change the session.
+  SessionEffects* effects_ = nullptr;
   StatementMemory memory_;
   StatementContext context_;
   std::vector<Value> parameters_;
@@ -79,6 +86,7 @@ class QueryPortal final : public SessionPortal {
   bool has_started_ = false;
   /// The transaction's change sequence at `start_read_of_own_changes`, until the first fetch.
   std::optional<std::uint64_t> bound_change_sequence_;
+  std::vector<ObjectReference> bound_view_versions_;
   /// `max_row_count` of the current fetch, which is 0 in `buffer_rows`.
   std::size_t row_limit_ = kAllRows;
   std::optional<RowBatch> pending_rows_;

@@ -199,7 +199,7 @@ Task<Status> SessionTransaction::buffer_held_cursors() {
 }
 
 Task<Status> SessionTransaction::commit() {
-  if (writer_) writer_->enter_commit_queue();
+  // A cursor can run for long and await locks, so it precedes the entry into the commit queue.
   Status status = co_await buffer_held_cursors();
   // They can end after the start of the statement that begins `writer_`, which detects later ends.
   if (const AdvisoryLocks* locks = find_advisory_locks(); writer_ && locks && locks->are_lost()) {
@@ -210,6 +210,7 @@ Task<Status> SessionTransaction::commit() {
     const Result<Lsn> lsn = co_await commit_writer();
     follows_commit_ = lsn.has_value();
     if (lsn) last_commit_lsn_ = *lsn;
+    if (lsn && backend_) backend_->record_commit();
     if (!lsn) status = std::unexpected(lsn.error());
   }
   end(status.has_value());

@@ -39,13 +39,12 @@ Task<Result<bool>> lock_rows(Transaction& transaction, const TableState& table,
   std::ranges::sort(rows, std::less<RowKey>());
   const auto partitions = rows | std::views::transform(&RowKey::partition) |
                           std::ranges::to<std::set>() | std::ranges::to<std::vector>();
+  // Without a primary key, a row changes only under the exclusive lock of its partition.
   Task<Status> locking =
-      rows.size() <= kMaxKeyLockCount && !table.version->definition->primary_key.empty()
+      rows.size() <= kMaxKeyLockCount || table.version->definition->primary_key.empty()
           ? locker.lock_keys(table.entry.id, rows, true)
           : locker.lock_partitions(table.entry.id, partitions, LockMode::kShared, true);
   const Status status = co_await std::move(locking);
-  // They would limit the client's statement, if that starts again for lack of memory.
-  locker.discard_first_keys();
   if (locker.take_restart()) co_return false;
   CO_RETURN_IF_ERROR(status);
   co_return true;

@@ -201,12 +201,15 @@ class ChangePrinter {
     nest_source();
     // Clients match the returned rows to the proposed ones by position, and the join reorders them.
     if (change_.returning.empty()) row_number_.clear();
-    printer_.sources[change_.excluded_source].columns = new_row_;
     source_sql_ += fmt::format(" LEFT JOIN {} ON true", print_target());
     for (const std::size_t index : change_.conflict_columns) {
       source_sql_ += fmt::format(" AND {} = {}{}", get_stored_row()[index].sql, new_row_[index].sql,
                                  restrict_to_proposed_values(index));
     }
+    // DuckDB moves no filter below the projection of a volatile value.
+    row_id_ = {make_sql(kBigintType, "pg_record_conflict({})", row_id_[0].sql)};
+    nest_source();
+    printer_.sources[change_.excluded_source].columns = new_row_;
     return std::exchange(choice_, {})[0].sql;
   }
 

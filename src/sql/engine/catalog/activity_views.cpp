@@ -24,6 +24,7 @@ std::string get_lock_type(LockKind kind) {
     case LockKind::kPartition:
       return "partition";
     case LockKind::kKey:
+    case LockKind::kRowChange:
       return "tuple";
     case LockKind::kSchema:
     case LockKind::kUser:

@@ -72,6 +72,7 @@ const DuckDbFunctions& get_duckdb_functions() {
     }
     add_aggregates(functions);
     add_array_comparison(functions);
+    add_conflict_function(functions);
     add_decimal_functions(functions);
     add_first_match_function(functions);
     add_text_conversion_functions(functions);

@@ -22,6 +22,8 @@ void add_aggregates(DuckDbFunctions& functions);
 void add_array_comparison(DuckDbFunctions& functions);
 void add_decimal_functions(DuckDbFunctions& functions);
 void add_text_conversion_functions(DuckDbFunctions& functions);
+/// Adds pg_record_conflict, which returns its row ID after adding it to `ConflictingRows`.
+void add_conflict_function(DuckDbFunctions& functions);
 /// Adds pg_is_first_match, which is true only for the first occurrence of each row ID.
 void add_first_match_function(DuckDbFunctions& functions);
 

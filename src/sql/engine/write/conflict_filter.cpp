@@ -1,7 +1,10 @@
 #include "sql/engine/write/conflict_filter.h"
 
+#include <ranges>
+
 #include "sql/dialect/check_constraints.h"
 #include "transaction/content_validation.h"
+#include "transaction/row_search.h"
 #include "transaction/transaction.h"
 #include "transaction/unique_check.h"
 
@@ -10,12 +13,9 @@ namespace {
 
 class ConflictFilter final : public RowStream {
  public:
-  ConflictFilter(std::unique_ptr<RowStream> source, std::string table_name,
+  ConflictFilter(std::unique_ptr<RowStream> source, const TableDependency& target,
                  std::shared_ptr<const TableVersion> table, const StatementContext& context)
-      : source_(std::move(source)),
-        table_name_(std::move(table_name)),
-        table_(std::move(table)),
-        context_(context) {
+      : source_(std::move(source)), target_(target), table_(std::move(table)), context_(context) {
     const TableDefinition& definition = *table_->definition;
     const auto add_key = [&](std::span<const ColumnId> columns) {
       keys_.push_back({columns, get_column_indexes(definition, columns)});
@@ -33,9 +33,9 @@ class ConflictFilter final : public RowStream {
       // As in PostgreSQL, these constraints also apply to the skipped rows.
       RowBatch proposed = *batch;
       proposed.columns.resize(table_->definition->columns.size());
-      CO_RETURN_IF_ERROR(check_not_null(table_name_, *table_->definition, proposed));
-      CO_RETURN_IF_ERROR(
-          co_await check_new_rows(context_, table_name_, table_->definition, proposed));
+      const std::string& name = target_.name.name;
+      CO_RETURN_IF_ERROR(check_not_null(name, *target_.definition, proposed));
+      CO_RETURN_IF_ERROR(co_await check_new_rows(context_, name, target_.definition, proposed));
       for (Key& key : keys_) CO_RETURN_IF_ERROR(co_await add_stored_counts(key, *batch));
       std::vector<std::uint32_t> rows;
       for (std::size_t row = batch->offset; row < batch->offset + batch->row_count; ++row) {
@@ -68,10 +68,19 @@ class ConflictFilter final : public RowStream {
         memory_size_ += value.size() + kKeyOverheadSize;
     }
     CO_RETURN_IF_ERROR(memory_.resize(memory_size_));
-    CO_RETURN_IF_ERROR(co_await count_stored_keys(context_.transaction->get_writer_services(),
-                                                  table_, key.columns, counts));
+    if (counts.empty()) co_return Status();
+    Transaction& transaction = *context_.transaction;
+    const auto values = counts | std::views::keys | std::ranges::to<std::vector>();
+    std::vector<RowKey> stored_rows;
+    const MatchVisitor add_stored_row = [&](const EncodedKey& stored_value, RowKey row) {
+      ++counts.at(stored_value);
+      stored_rows.push_back(std::move(row));
+      return true;
+    };
+    CO_RETURN_IF_ERROR(co_await visit_matching_rows(transaction.get_writer_services(), table_,
+                                                    key.columns, values, add_stored_row));
     key.counts.merge(counts);
-    co_return Status();
+    co_return co_await transaction.get_row_locker().wait_for_row_writers(target_.id, stored_rows);
   }
 
   bool try_insert_row(const RowBatch& batch, std::size_t row) {
@@ -87,7 +96,7 @@ class ConflictFilter final : public RowStream {
   }
 
   const std::unique_ptr<RowStream> source_;
-  const std::string table_name_;
+  const TableDependency& target_;
   const std::shared_ptr<const TableVersion> table_;
   const StatementContext& context_;
   std::vector<Key> keys_;
@@ -98,11 +107,10 @@ class ConflictFilter final : public RowStream {
 }  // namespace
 
 std::unique_ptr<RowStream> skip_conflicting_rows(std::unique_ptr<RowStream> source,
-                                                 std::string table_name,
+                                                 const TableDependency& target,
                                                  std::shared_ptr<const TableVersion> table,
                                                  const StatementContext& context) {
-  return std::make_unique<ConflictFilter>(std::move(source), std::move(table_name),
-                                          std::move(table), context);
+  return std::make_unique<ConflictFilter>(std::move(source), target, std::move(table), context);
 }
 
 }  // namespace fenceline

@@ -7,9 +7,9 @@ namespace fenceline {
 
 /// ON CONFLICT DO NOTHING for a table with several keys. Whether a row conflicts then depends on
 /// which earlier rows were inserted, and no join can express that. The rows of `source` begin with
-/// the columns of `table`. `context` outlives the result.
+/// the columns of `target`, whose rows `table` has. `target` and `context` outlive the result.
 std::unique_ptr<RowStream> skip_conflicting_rows(std::unique_ptr<RowStream> source,
-                                                 std::string table_name,
+                                                 const TableDependency& target,
                                                  std::shared_ptr<const TableVersion> table,
                                                  const StatementContext& context);
 

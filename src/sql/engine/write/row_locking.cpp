@@ -18,8 +18,11 @@ constexpr std::uint64_t kLimitGrowthFactor = 8;
 /// One run of a SELECT with a locking clause.
 class LockingRun {
  public:
-  LockingRun(Transaction& transaction, const TableState& table, RowLockClause clause)
-      : transaction_(transaction), table_(table), clause_(clause) {}
+  LockingRun(Transaction& transaction, const TableState& table, const LockingSource& description)
+      : transaction_(transaction),
+        table_(table),
+        clause_(description.clause),
+        has_order_by_(description.has_order_by) {}
 
   /// Reads all of `source`, and returns the number of its rows.
   Task<Result<std::uint64_t>> read_rows(RowStream& source,
@@ -103,7 +106,8 @@ class LockingRun {
     CO_ASSIGN_OR_RETURN(
         std::vector<RowKey> keys,
         co_await read_row_keys(transaction_.get_writer_services().cache, table_.version, ids));
-    std::ranges::sort(keys);
+    // Applications avoid deadlocks with ORDER BY. Otherwise the order is that of a change.
+    if (!has_order_by_) std::ranges::sort(keys);
     std::vector<KeyLock> locks;
     locks.reserve(keys.size());
     for (RowKey& key : keys) locks.push_back({std::move(key), clause_.mode});
@@ -113,6 +117,7 @@ class LockingRun {
   Transaction& transaction_;
   const TableState& table_;
   const RowLockClause clause_;
+  const bool has_order_by_;
   /// Those of the batches of `result_`.
   std::vector<Row> rows_;
   std::unique_ptr<BufferedStream> result_ = std::make_unique<BufferedStream>();
@@ -127,7 +132,7 @@ Result<TableState> get_target_state(const QueryPlan& plan, const StatementContex
 
 Task<Result<std::optional<RowIdSet>>> find_eligible_rows(const TableState& table,
                                                          Transaction& transaction) {
-  const auto& keys = transaction.get_row_locker().get_first_keys();
+  const auto& keys = transaction.get_row_locker().get_found_rows();
   if (!keys) co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(
       const auto rows,
@@ -137,6 +142,30 @@ Task<Result<std::optional<RowIdSet>>> find_eligible_rows(const TableState& table
     if (row) eligible_rows.insert(*row);
   }
   co_return eligible_rows;
+}
+
+Task<Status> wait_for_row_writers(const TableState& table, std::span<const RowId> rows,
+                                  Transaction& transaction) {
+  RowLocker& locker = transaction.get_row_locker();
+  const auto share_partition = [](RowId left, RowId right) {
+    return get_row_partition(left) == get_row_partition(right);
+  };
+  for (const std::span<const RowId> partition_rows : rows | std::views::chunk_by(share_partition)) {
+    const std::uint32_t partition = get_row_partition(partition_rows[0]);
+    if (!locker.may_have_row_writers(table.entry.id, partition)) continue;
+    for (const std::span<const RowId> chunk :
+         partition_rows | std::views::chunk(kMaxKeyLockCount)) {
+      CO_RETURN_IF_ERROR(transaction.check_interrupts());
+      std::vector<RowKey> keys(1, RowKey{partition});
+      if (!table.version->definition->primary_key.empty()) {
+        CO_ASSIGN_OR_RETURN(keys, co_await read_row_keys(transaction.get_writer_services().cache,
+                                                         table.version, chunk));
+      }
+      CO_RETURN_IF_ERROR(co_await locker.wait_for_row_writers(table.entry.id, keys));
+      if (chunk.size() == kMaxKeyLockCount) co_await yield_executor();
+    }
+  }
+  co_return Status();
 }
 
 RowBatch select_columns(const RowBatch& batch, std::size_t first, std::size_t count) {
@@ -152,35 +181,39 @@ RowBatch copy_rows(const RowBatch& batch, std::span<const std::uint32_t> rows) {
 }
 
 Task<Result<std::unique_ptr<RowStream>>> lock_selected_rows(const QueryPlan& plan,
-                                                            RowLockClause clause, bool has_limit,
+                                                            LockingSource description,
                                                             LockingQuery start_query,
                                                             const StatementContext& context) {
   Transaction& transaction = *context.transaction;
   CO_ASSIGN_OR_RETURN(const TableState table, get_target_state(plan, context));
   std::optional<RowIdSet> eligible_rows;
-  if (!has_limit) {
+  const bool skips_locked_rows = description.clause.wait_policy == LockWaitPolicy::kSkip;
+  // SKIP LOCKED locks each row by itself, so its runs have no `RowLocker::get_found_rows`.
+  if (description.is_row_local && !skips_locked_rows) {
     CO_ASSIGN_OR_RETURN(eligible_rows, co_await find_eligible_rows(table, transaction));
   }
   const std::size_t held_count = transaction.get_locks().get_row_lock_count();
   std::optional<std::uint64_t> limit;
   std::uint64_t expected_count = 0;
   while (true) {
-    LockingRun run(transaction, table, clause);
+    LockingRun run(transaction, table, description);
     CO_ASSIGN_OR_RETURN(std::unique_ptr<RowStream> source, co_await start_query(limit));
     CO_ASSIGN_OR_RETURN(const std::uint64_t row_count,
                         co_await run.read_rows(*source, eligible_rows));
     source.reset();
-    if (clause.wait_policy != LockWaitPolicy::kSkip) {
+    if (!skips_locked_rows) {
       CO_RETURN_IF_ERROR(co_await run.lock_all_rows());
       co_return run.take_result();
     }
     if (!limit) expected_count = row_count;
     const Result<std::uint64_t> locked_count = co_await run.lock_free_rows(expected_count);
-    if (locked_count && (locked_count == expected_count || !has_limit || row_count < limit))
+    if (locked_count &&
+        (locked_count == expected_count || !description.has_limit || row_count < limit))
       co_return run.take_result();
     // The next run may return other rows.
     transaction.get_locks().release_row_locks(held_count);
     CO_RETURN_IF_ERROR(locked_count);
+    transaction.get_row_locker().discard_run_effects();
     limit = row_count * kLimitGrowthFactor;
   }
 }

@@ -17,9 +17,14 @@ namespace fenceline {
 
 using RowIdSet = absl::flat_hash_set<RowId>;
 
-/// Returns the rows of `RowLocker::get_first_keys`, or nothing if the statement may take any row.
+/// Returns the rows of `RowLocker::get_found_rows`, or nothing if there are none. Only for a
+/// statement with `TranslatedStatement::is_row_local`; any other runs again as a whole.
 Task<Result<std::optional<RowIdSet>>> find_eligible_rows(const TableState& table,
                                                          Transaction& transaction);
+
+/// Calls `RowLocker::wait_for_row_writers` for the sorted `rows` of `table`.
+Task<Status> wait_for_row_writers(const TableState& table, std::span<const RowId> rows,
+                                  Transaction& transaction);
 
 RowBatch select_columns(const RowBatch& batch, std::size_t first, std::size_t count);
 RowBatch copy_rows(const RowBatch& batch, std::span<const std::uint32_t> rows);
@@ -28,9 +33,17 @@ RowBatch copy_rows(const RowBatch& batch, std::span<const std::uint32_t> rows);
 using LockingQuery =
     std::function<Task<Result<std::unique_ptr<RowStream>>>(std::optional<std::uint64_t>)>;
 
+/// See `TranslatedStatement`.
+struct LockingSource {
+  RowLockClause clause;
+  bool has_limit = false;
+  bool has_order_by = false;
+  bool is_row_local = false;
+};
+
 /// Runs the SELECT `plan` to its end, and locks its rows.
 Task<Result<std::unique_ptr<RowStream>>> lock_selected_rows(const QueryPlan& plan,
-                                                            RowLockClause clause, bool has_limit,
+                                                            LockingSource description,
                                                             LockingQuery start_query,
                                                             const StatementContext& context);
 

@@ -6,10 +6,14 @@
 
 namespace fenceline {
 
+class ConflictingRows;
+
 /// See `TranslatedStatement`.
 struct ChangeSource {
   bool has_row_ids = false;
-  bool has_conflict_clause = false;
+  bool is_row_local = false;
+  /// Null without ON CONFLICT. The source fills it.
+  std::shared_ptr<ConflictingRows> conflicting_rows;
 };
 
 /// Applies a row change to the open target of `plan`. `source` yields the columns of
