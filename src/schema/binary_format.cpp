@@ -163,7 +163,11 @@ Result<Value> parse_array(const DataType& type, std::string_view bytes) {
     element = format_text(element_type, value, {});
     rest.remove_prefix(element_bytes.size());
   }
-  if (is_truncated || !rest.empty() || element_oid != get_type_oid(element_type)) {
+  // As in PostgreSQL, an OID that a database has assigned says nothing about the type.
+  const Oid expected_oid = get_type_oid(element_type);
+  const bool has_other_type =
+      element_oid != expected_oid && std::max(element_oid, expected_oid) < kFirstAssignedOid;
+  if (is_truncated || !rest.empty() || has_other_type || dimension_count < 0 || element_count < 0) {
     return make_binary_error(type, bytes);
   }
   return join_array_text(elements);

@@ -18,18 +18,7 @@ def test_condition_with_function_call_reduces_memory_use(tmp_path):
         assert connection.execute(query).fetchone() == (2000,)
 
 
-@pytest.mark.parametrize(
-    "suffix",
-    [
-        "OFFSET 0",
-        pytest.param(
-            "",
-            marks=pytest.mark.xfail(
-                reason="Q99: the condition runs on the inputs", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("suffix", ["OFFSET 0", ""])
 def test_condition_does_not_fail_for_removed_row(cluster, suffix):
     query = f"""SELECT n FROM (SELECT n FROM generate_series(0, 5) n EXCEPT SELECT 0 {suffix}) t
                 WHERE 100 / n > 30 AND n < 3 ORDER BY n"""

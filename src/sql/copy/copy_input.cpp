@@ -121,11 +121,13 @@ Task<Status> CopyInput::check_defaults(const QualifiedName& table) const {
 }
 
 Task<Status> CopyInput::evaluate_defaults() {
+  std::vector<std::string_view> volatile_defaults;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     const ColumnDefinition& column = definition_->columns[index];
     if (sources_[index].field_index) continue;
     if (is_volatile_expression(column.default_expression)) {
       if (describe_type(column.type.id).size < 0) row_defaults_size_ += kExpectedVolatileSize;
+      volatile_defaults.emplace_back(column.default_expression);
       continue;
     }
     sources_[index].default_value = Value();
@@ -136,6 +138,7 @@ Task<Status> CopyInput::evaluate_defaults() {
     if (const auto* bytes = std::get_if<std::string>(&*sources_[index].default_value))
       row_defaults_size_ += bytes->size();
   }
+  evaluates_single_rows_ = reads_advanced_sequence(volatile_defaults);
   co_return Status();
 }
 
@@ -208,6 +211,29 @@ Task<Status> CopyInput::insert_oldest_chunk() {
   co_return Status();
 }
 
+Task<Status> CopyInput::append_volatile_defaults(std::vector<ColumnVector>& columns,
+                                                 std::size_t row_count) const {
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    if (sources_[index].field_index || sources_[index].default_value) continue;
+    const ColumnDefinition& column = definition_->columns[index];
+    ColumnVector values(column.type.get_physical_type());
+    if (const auto name = parse_nextval_call(column.default_expression);
+        name && is_integer_type(column.type.id)) {
+      CO_ASSIGN_OR_RETURN(values, co_await generate_column(context_, column, *name, row_count));
+    } else {
+      CO_ASSIGN_OR_RETURN(values, co_await planner_.evaluate_for_rows(
+                                      column.default_expression, column.type, row_count, context_));
+    }
+    CO_RETURN_IF_ERROR(check_batch_size(columns[index].bytes.size() + values.bytes.size()));
+    if (columns[index].size() == 0) {
+      columns[index] = std::move(values);
+    } else {
+      columns[index].append_range(values, 0, row_count);
+    }
+  }
+  co_return Status();
+}
+
 Task<Result<RowBatch>> CopyInput::complete_rows(ParsedChunk& chunk, std::size_t offset,
                                                 std::size_t row_count) const {
   std::vector<ColumnVector> columns;
@@ -221,13 +247,12 @@ Task<Result<RowBatch>> CopyInput::complete_rows(ParsedChunk& chunk, std::size_t 
       values.append_range(chunk.columns[*source.field_index], offset, row_count);
     } else if (source.default_value) {
       for (std::size_t row = 0; row < row_count; ++row) values.append_value(*source.default_value);
-    } else if (const auto name = parse_nextval_call(column.default_expression);
-               name && is_integer_type(column.type.id)) {
-      CO_ASSIGN_OR_RETURN(values, co_await generate_column(context_, column, *name, row_count));
-    } else {
-      CO_ASSIGN_OR_RETURN(values, co_await planner_.evaluate_for_rows(
-                                      column.default_expression, column.type, row_count, context_));
     }
+  }
+  const std::size_t step = evaluates_single_rows_ ? 1 : row_count;
+  for (std::size_t row = 0; row < row_count; row += step) {
+    CO_RETURN_IF_ERROR(context_.check_interrupts());
+    CO_RETURN_IF_ERROR(co_await append_volatile_defaults(columns, step));
   }
   RowBatch rows = make_row_batch(std::move(columns));
   for (std::size_t index = 0; index < sources_.size(); ++index) {

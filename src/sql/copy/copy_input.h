@@ -58,6 +58,9 @@ class CopyInput {
   Task<Status> evaluate_defaults();
   Task<Status> start_parsing(std::string chunk);
   Task<Status> insert_oldest_chunk();
+  /// Appends the values of `row_count` rows to each of `columns` that has a volatile default.
+  Task<Status> append_volatile_defaults(std::vector<ColumnVector>& columns,
+                                        std::size_t row_count) const;
   Task<Result<RowBatch>> complete_rows(ParsedChunk& chunk, std::size_t offset,
                                        std::size_t row_count) const;
   Error locate_error(ChunkError error) const;
@@ -70,6 +73,8 @@ class CopyInput {
   std::vector<ColumnSource> sources_;
   /// The bytes of text that the constant defaults add to one row.
   std::size_t row_defaults_size_ = 0;
+  /// Whether the volatile defaults of each row must be evaluated before those of the next.
+  bool evaluates_single_rows_ = false;
   std::shared_ptr<const CopyFormat> format_;
   std::size_t chunk_size_ = 0;
   std::optional<ChunkSplitter> splitter_;

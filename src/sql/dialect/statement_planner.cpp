@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "common/memory_budget.h"
 #include "schema/object_identifier.h"
@@ -31,9 +32,9 @@ bool has_assignment_cast(const DataType& source, const DataType& target) {
 /// Returns a type whose text the input function of `type` completes into an assignment. A cast to
 /// varchar(n) would truncate a value, and the name of an enum type may not be visible.
 std::string format_cast_type(DataType type) {
+  if (type.id == TypeId::kBpchar) return type.is_array ? "bpchar[]" : "bpchar";
   type.max_length = 0;
-  if (type.id == TypeId::kEnum || type.id == TypeId::kBpchar)
-    type = {.id = TypeId::kText, .is_array = type.is_array};
+  if (type.id == TypeId::kEnum) type = {.id = TypeId::kText, .is_array = type.is_array};
   return format_as(type);
 }
 
@@ -42,6 +43,27 @@ bool calls_volatile_function(const Expression& expression) {
           dialect::is_volatile_function(expression.text)) ||
          std::ranges::any_of(expression.arguments, calls_volatile_function);
 }
+
+/// The names in calls of sequence functions. The empty name stands for any sequence.
+struct SequenceUses {
+  void add_calls(const Expression& expression) {
+    for (const Expression& argument : expression.arguments) add_calls(argument);
+    const std::string_view function = expression.text;
+    if (expression.kind != ExpressionKind::kFunction) return;
+    if (function == "lastval") read_names.emplace();
+    if (!dialect::takes_sequence(function) || expression.arguments.empty()) return;
+    // A stored default has the qualified name, with a cast to regclass.
+    const Expression& argument = expression.arguments[0];
+    const bool has_name = argument.kind == ExpressionKind::kCast &&
+                          argument.arguments[0].kind == ExpressionKind::kString &&
+                          argument.arguments[0].text.contains('.');
+    (function == "currval" ? read_names : written_names)
+        .emplace(has_name ? argument.arguments[0].text : "");
+  }
+
+  std::set<std::string> read_names;
+  std::set<std::string> written_names;
+};
 
 /// Appends the only column of `batch`, which has the type `source`, to `values` as `target`.
 Status append_converted(ColumnVector& values, const DataType& target, const RowBatch& batch,
@@ -155,6 +177,19 @@ bool is_volatile_expression(std::string_view expression) {
   return !expression.empty() && parse_text_of_expression(expression, arena)
                                     .transform(calls_volatile_function)
                                     .value_or(true);
+}
+
+bool reads_advanced_sequence(std::span<const std::string_view> defaults) {
+  SequenceUses uses;
+  for (const std::string_view expression : defaults) {
+    dialect::Arena arena;
+    if (const auto syntax = parse_text_of_expression(expression, arena)) uses.add_calls(*syntax);
+  }
+  return !uses.written_names.empty() &&
+         std::ranges::any_of(uses.read_names, [&](const std::string& name) {
+           return name.empty() || uses.written_names.contains(name) ||
+                  uses.written_names.contains("");
+         });
 }
 
 }  // namespace fenceline

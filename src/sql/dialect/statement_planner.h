@@ -55,4 +55,8 @@ class StatementPlanner {
 /// True if `expression` may give another value for each row.
 bool is_volatile_expression(std::string_view expression);
 
+/// True if one of the stored `defaults` may read, with currval() or lastval(), a sequence that one
+/// of them advances.
+bool reads_advanced_sequence(std::span<const std::string_view> defaults);
+
 }  // namespace fenceline

@@ -137,9 +137,9 @@ class LookupPlan final : public QueryPlan {
     if (!general_plan_) {
       const StatementContext planning_context = context.copy_with_settings(planning_settings_);
       GeneralPlanner& planner = services_.general_planner;
-      CO_ASSIGN_OR_RETURN(auto statement,
-                          co_await planner.bind_statement(lookup_->sql, lookup_->parameter_types,
-                                                          planning_context));
+      CO_ASSIGN_OR_RETURN(
+          auto statement,
+          co_await planner.bind_statement(lookup_->sql, lookup_->declared_types, planning_context));
       CO_ASSIGN_OR_RETURN(general_plan_,
                           co_await planner.plan_statement(std::move(statement), context));
     }
@@ -197,7 +197,7 @@ Task<Result<std::shared_ptr<QueryPlan>>> LookupPlanner::prepare(
   auto compiled = std::make_shared<const lookup::CompiledLookup>(
       std::string(sql), *std::move(plan), statement->parameter_types,
       statement->get_table_dependencies(), statement->get_result_columns(),
-      context.settings->format_options);
+      context.settings->format_options, std::ranges::to<std::vector>(parameter_types));
   const bool is_explain = statement->explain_mode != ExplainMode::kNone;
   // Only the names of stored tables are resolved again.
   const auto is_stored = [](const Relation* relation) { return relation->table.has_value(); };

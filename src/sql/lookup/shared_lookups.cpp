@@ -45,7 +45,8 @@ bool has_same_definition(const StatementContext& context, const TableDependency&
 
 std::size_t CompiledLookup::get_memory_size() const {
   return sizeof(*this) + sql.size() + plan.memory_size + tables.size() * sizeof(TableDependency) +
-         parameter_types.size() * sizeof(DataType) + columns.size() * sizeof(ResultColumn);
+         (parameter_types.size() + declared_types.size()) * sizeof(DataType) +
+         columns.size() * sizeof(ResultColumn);
 }
 
 SharedLookupEntry::SharedLookupEntry(MemoryTier& memory, std::string_view sql,

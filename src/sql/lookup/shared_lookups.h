@@ -22,6 +22,8 @@ struct CompiledLookup {
   std::vector<ResultColumn> columns;
   /// Those with which its literals were parsed.
   FormatOptions format_options;
+  /// The types with which it was bound. Binding it with the inferred ones could change its meaning.
+  std::vector<DataType> declared_types;
 };
 
 /// The entry of the catalog cache for one statement. Its arguments must outlive it.

@@ -171,6 +171,8 @@ struct BoundCommonTable {
   bool is_recursive = false;
   /// Whether it has the keyword MATERIALIZED.
   bool is_materialized = false;
+  /// The number of FROM items that name it.
+  std::size_t reference_count = 0;
 };
 
 enum class BoundFromKind : std::uint8_t { kTable, kSubquery, kCommonTable, kFunction, kJoin };

@@ -134,7 +134,12 @@ class ChangeBinder {
           binder_.scratch.copy_text(format_generation(get_definition(), column));
       binder_.add_cost(text.size());
       const Bound value = bind_expression(parse_stored_expression(text, binder_.scratch), scope);
-      change_.generated_values.emplace_back(index, coerce_to_column(value, index));
+      // A new row has NULL here, unless it keeps the stored value.
+      const Bound kept = scope.tables[0]->columns[index].value;
+      change_.generated_values.emplace_back(
+          index,
+          coerce_to_column(
+              call_function(binder_, "coalesce", {kept, coerce_to_column(value, index)}), index));
     }
   }
 
@@ -248,12 +253,38 @@ class ChangeBinder {
       row[index] = bind_new_value(assignment.value, index, scope);
     }
     coerce_untyped_values();
+    // As in PostgreSQL, a generated column is computed again only if one of its inputs is assigned.
+    const auto is_assigned = [&](ColumnId id) {
+      return std::ranges::contains(indexes, get_definition().get_column_index(id));
+    };
+    for (const auto& [index, column] : std::views::enumerate(get_definition().columns)) {
+      if (!column.is_generated()) continue;
+      row[index] = std::ranges::any_of(column.generation_columns, is_assigned)
+                       ? binder_.create_constant(column.type, Null())
+                       : tables_[0]->columns[index].value;
+    }
     return row;
   }
 
   const BoundFrom* make_subquery_item(const BoundQuery* query) {
     return binder_.arena.create_object(BoundFrom{
         .kind = BoundFromKind::kSubquery, .source = binder_.create_source(), .subquery = query});
+  }
+
+  /// Gives the only row of `values`, which has the columns `indexes`, all columns of the target.
+  /// PostgreSQL evaluates its values and the defaults in the order of those.
+  void complete_single_row(BoundQuery& values, std::vector<std::size_t>& indexes) {
+    const std::vector<Bound> row =
+        make_inserted_row(indexes, [&](std::size_t position) { return values.rows[0][position]; });
+    values.rows[0] = binder_.arena.copy_range(row);
+    values.column_count = row.size();
+    values.outputs.clear();
+    indexes.clear();
+    for (const Bound value : row) {
+      values.outputs.push_back(
+          {"", binder_.create_column(values.source, indexes.size(), value->type)});
+      indexes.push_back(indexes.size());
+    }
   }
 
   void bind_insert() {
@@ -277,6 +308,8 @@ class ChangeBinder {
       rows = bind_query(query, outer_, UntypedOutputs::kKeep);
       indexes = find_insert_columns(statement_.insert_columns, rows->column_count);
     }
+    if (is_values_list && rows->rows.size() == 1 && rows->is_volatile)
+      complete_single_row(*rows, indexes);
     change_.from = {make_subquery_item(rows)};
     const auto get_value = [&](std::size_t position) {
       Bound& output = rows->outputs[position].expression;

@@ -92,6 +92,7 @@ BoundItem bind_relation(const FromItem& item, Binder& binder) {
                           .relation = relation->table ? relation : nullptr,
                           .subquery = query},
                          query->get_columns(), item, item.name);
+    result.tables[0]->relation = result.from->relation;
     allow_schema_qualifier(*result.tables[0], *relation, item);
   }
   if (binder.names != nullptr)
@@ -109,7 +110,7 @@ BoundItem bind_table(const FromItem& item, Scope& outer) {
                    "recursive-term",
                    item.name);
   }
-  ++named->reference_count;
+  ++named->table->reference_count;
   if (const BoundQuery* query = named->table->query)
     outer.add_outer_references(query->outer_references);
   return define_item(outer.binder,

@@ -65,6 +65,10 @@ Bound compare_values(Binder& binder, BoundKind kind, std::string_view name, Row 
   // The operators of `character` ignore trailing spaces. Those of text take precedence.
   const bool ignores_padding =
       has_operand(TypeId::kBpchar) && !has_operand(TypeId::kText) && !has_operand(TypeId::kName);
+  for (Bound& value : values) {
+    if (ignores_padding && value->kind == BoundKind::kParameter && is_unknown(value->type))
+      value = coerce(binder, value, {TypeId::kBpchar});
+  }
   if (ignores_padding && (name == "=" || name == "<>") && pad_operands(binder, values))
     return binder.create_node(kind, kBooleanType, values, name);
   for (Bound& value : values) {

@@ -136,11 +136,11 @@ void bind_recursive_union(const CommonTable& table, NamedQuery& named, Scope& sc
   const std::vector<BoundOutput> combined =
       combine_inputs(first, bind_query(query.inputs[1], scope, UntypedOutputs::kKeep), scope);
   // A reference in ORDER BY, LIMIT or OFFSET also makes the query recursive.
-  if (named.reference_count == 0) bind_result_clauses(query, combined, scope);
-  if (named.reference_count == 0) return;
+  if (named.table->reference_count == 0) bind_result_clauses(query, combined, scope);
+  if (named.table->reference_count == 0) return;
   if (!query.order_by.empty() || query.limit || query.offset)
     throw_unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
-  if (named.reference_count > 1) {
+  if (named.table->reference_count > 1) {
     throw_error(ErrorCode::kInvalidRecursion,
                 "recursive reference to query \"{}\" must not appear more than once", table.name);
   }

@@ -45,7 +45,6 @@ struct NamedQuery {
   BoundCommonTable* table = nullptr;
   /// Only their names and types matter. Absent while the first input of a recursive query is bound.
   std::optional<std::vector<BoundOutput>> columns;
-  std::size_t reference_count = 0;
 };
 
 /// Where an expression is. The clauses up to kWindow are evaluated after grouping.

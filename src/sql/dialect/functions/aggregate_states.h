@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "sql/dialect/functions/calendar.h"
 #include "sql/dialect/functions/numeric_traits.h"
 
 /// The states of the aggregates that DuckDB lacks or computes with other rounding. Each has `add`,
@@ -31,6 +32,27 @@ struct Sum {
   std::optional<T> finish() const { return total; }
 
   std::optional<T> total;
+};
+
+/// Only the result can overflow: a window also combines rows that share no frame.
+template <>
+struct Sum<Interval> {
+  using Input = Interval;
+  void add(const Interval& value) { merge({value.months, value.days, value.microseconds, true}); }
+  void merge(const Sum& other) {
+    months += other.months;
+    days += other.days;
+    microseconds += other.microseconds;
+    has_rows |= other.has_rows;
+  }
+  std::optional<Interval> finish() const {
+    return has_rows ? std::optional(make_interval(months, days, microseconds)) : std::nullopt;
+  }
+
+  Int128 months = 0;
+  Int128 days = 0;
+  Int128 microseconds = 0;
+  bool has_rows = false;
 };
 
 /// The last of equal values wins, as in PostgreSQL.

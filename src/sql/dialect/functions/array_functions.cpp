@@ -9,7 +9,8 @@ void add_array_functions(FunctionRegistry& registry) {
   // DuckDB would count a negative bound from the end.
   registry.add_internal("pg_slice_bound", [](std::int32_t bound) { return std::max(bound, 0); });
 
-  const std::string length = "CASE WHEN {1} = 1 THEN CAST(nullif(len({0}), 0) AS INTEGER) END";
+  const std::string length =
+      "CASE WHEN {1} = 1 AND len({0}) > 0 THEN CAST(len({0}) AS INTEGER) END";
   registry.add_sql("array_length(any[], int4) int4", length);
   registry.add_sql("array_upper(any[], int4) int4", length);
   registry.add_sql("array_lower(any[], int4) int4",

@@ -15,8 +15,8 @@ using enum TypeId;
 
 TypedSql convert_to_string(TypedSql value, const DataType& target, CastContext context) {
   const bool may_exceed_length =
-      target.max_length != 0 &&
-      (value.type.max_length == 0 || value.type.max_length > target.max_length);
+      target.max_length != 0 && (value.type.is_array || value.type.max_length == 0 ||
+                                 value.type.max_length > target.max_length);
   if (has_id(value.type, kInet)) value = make_sql(kTextType, "pg_inet_text({})", value.sql);
   value = value.type == kBooleanType ? make_duckdb_cast(value.sql, kTextType)
                                      : make_output_text(std::move(value));

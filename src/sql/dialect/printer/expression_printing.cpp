@@ -53,7 +53,7 @@ TypedSql print_grouping(const BoundExpression& node, const QueryLevel& level) {
 TypedSql print_unnest(const BoundExpression& node, Printer& printer) {
   const TypedSql array = print_expression(node.arguments[0], printer);
   ++printer.sequence_count;
-  if (!array.is_volatile) printer.level->expanded_arrays.push_back(array.sql);
+  printer.level->expanded_arrays.push_back(array.sql);
   return make_sql(get_element_type(array.type), "unnest({})", array.sql);
 }
 

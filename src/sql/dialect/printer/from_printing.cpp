@@ -11,7 +11,7 @@ namespace {
 
 /// Gives `item.sql`, which is a FROM item, a new alias.
 PrintedSource add_alias(const PrintedQuery& item, Printer& printer) {
-  PrintedSource source{.alias = printer.make_alias()};
+  PrintedSource source{.alias = printer.make_alias(), .needs_sort = item.needs_sort};
   std::string names = "c0";
   for (std::size_t index = 0; index < item.columns.size(); ++index) {
     if (index > 0) names += fmt::format(", c{}", index);
@@ -27,8 +27,7 @@ PrintedSource add_alias(const PrintedQuery& item, Printer& printer) {
 }
 
 /// DuckDB's table function streams the series, which may therefore have any length.
-PrintedQuery print_integer_series(const BoundExpression& call, bool is_correlated,
-                                  Printer& printer) {
+PrintedQuery print_integer_series(const BoundExpression& call, Printer& printer) {
   std::vector<std::string> arguments(3, "1");
   for (std::size_t index = 0; index < call.arguments.size(); ++index)
     arguments[index] = convert(print_expression(call.arguments[index], printer), kBigintType).sql;
@@ -41,18 +40,18 @@ PrintedQuery print_integer_series(const BoundExpression& call, bool is_correlate
   const TypedSql element = make_duckdb_cast("series.element", get_element_type(call.type));
   return {
       fmt::format("SELECT {}{} FROM generate_series({}, {}, pg_check_step({})) AS series(element)",
-                  element.sql, is_correlated ? format_hidden_column(sort_key, 1) : "", arguments[0],
-                  arguments[1], arguments[2]),
+                  element.sql, format_hidden_column(sort_key, 1), arguments[0], arguments[1],
+                  arguments[2]),
       {element}};
 }
 
-/// Returns a SELECT of the rows of set-returning functions, and then their ordinals if needed.
-PrintedQuery print_arrays(const BoundFrom& item, bool needs_ordinals, Printer& printer) {
+/// Returns a SELECT of the rows of set-returning functions, and then their ordinals.
+PrintedQuery print_arrays(const BoundFrom& item, Printer& printer) {
   std::vector<TypedSql> arrays;
   for (const Bound function : item.functions)
     arrays.push_back(print_expression(function->arguments[0], printer));
   std::string from_clause;
-  if (needs_ordinals && std::ranges::any_of(arrays, &TypedSql::is_volatile)) {
+  if (!printer.is_correlated || std::ranges::any_of(arrays, &TypedSql::is_volatile)) {
     PrintedSource source = make_source({"SELECT " + format_select_list(arrays), arrays}, printer);
     arrays = std::move(source.columns);
     from_clause = " FROM " + source.sql;
@@ -61,13 +60,11 @@ PrintedQuery print_arrays(const BoundFrom& item, bool needs_ordinals, Printer& p
   columns.reserve(arrays.size());
   for (const TypedSql& array : arrays)
     columns.push_back(make_sql(get_element_type(array.type), "unnest({})", array.sql));
-  std::string sql = "SELECT " + format_select_list(columns);
-  if (needs_ordinals) {
-    sql += format_hidden_column(fmt::format("unnest(range(1, greatest(len({})) + 1))",
-                                            fmt::join(get_sql_list(arrays), "), len(")),
-                                arrays.size());
-  }
-  return {sql + from_clause, std::move(columns)};
+  const std::string ordinals = fmt::format("unnest(range(1, greatest(len({})) + 1))",
+                                           fmt::join(get_sql_list(arrays), "), len("));
+  return {fmt::format("SELECT {}{}{}", format_select_list(columns),
+                      format_hidden_column(ordinals, arrays.size()), from_clause),
+          std::move(columns)};
 }
 
 /// Calls `visit` for each column that the subquery or the functions of `item` read from outside it.
@@ -83,24 +80,20 @@ bool is_correlated_item(const BoundFrom& item) {
 }
 
 PrintedQuery print_function(const BoundFrom& item, Printer& printer) {
-  const bool is_correlated = is_correlated_item(item);
-  const bool was_correlated = std::exchange(printer.is_correlated, is_correlated);
+  const bool was_correlated = std::exchange(printer.is_correlated, is_correlated_item(item));
   const Bound first = item.functions[0];
   PrintedQuery query;
   if (first->kind != BoundKind::kUnnest) {
     query.columns = {print_expression(first, printer)};
     query.sql = fmt::format("SELECT {}, CAST(1 AS BIGINT)", query.columns[0].sql);
   } else {
-    ++printer.sequence_count;
     const BoundExpression& call = *first->arguments[0];
-    const bool repeats_volatile_step =
-        is_correlated && call.arguments.size() == 3 && call.arguments[2]->flags.is_volatile;
+    // DuckDB evaluates the arguments of a table function whenever it plans the statement.
     query = call.name == "generate_series" && is_integer(first->type) && !item.has_ordinality &&
-                    !repeats_volatile_step
-                ? print_integer_series(call, is_correlated, printer)
-                : print_arrays(item, item.has_ordinality || is_correlated, printer);
-    // DuckDB keeps the order of the rows unless the function is correlated.
-    if (is_correlated) query.order = {{item.functions.size()}};
+                    !call.flags.is_volatile
+                ? print_integer_series(call, printer)
+                : print_arrays(item, printer);
+    query.order = {{item.functions.size()}};
   }
   if (item.has_ordinality) query.columns.push_back({"", kBigintType});
   printer.is_correlated = was_correlated;
@@ -245,7 +238,8 @@ std::string print_from(std::span<const BoundFrom* const> items, Printer& printer
 }
 
 PrintedSource make_source(const PrintedQuery& query, Printer& printer) {
-  return add_alias({fmt::format("({})", query.sql), query.columns, query.order}, printer);
+  return add_alias({fmt::format("({})", query.sql), query.columns, query.order, query.needs_sort},
+                   printer);
 }
 
 PrintedSource make_isolated_source(PrintedQuery query, Printer& printer) {
@@ -260,23 +254,6 @@ void visit_sources(std::span<const BoundFrom* const> items,
     item->kind == BoundFromKind::kJoin ? visit_sources(std::array{item->left, item->right}, visit)
                                        : visit(*item);
   }
-}
-
-std::vector<SortKey> get_input_order(const Printer& printer) {
-  std::vector<SortKey> keys;
-  std::size_t key_count = 0;
-  visit_sources(printer.level->query.from, [&](const BoundFrom& item) {
-    const PrintedSource& source = printer.sources[item.source];
-    for (std::size_t index = 0; item.relation != nullptr && index < item.relation->columns.size();
-         ++index) {
-      if (item.relation->columns[index].is_in_primary_key)
-        keys.push_back({source.columns[index].sql});
-    }
-    keys.insert(keys.end(), source.row_order.begin(), source.row_order.end());
-    if (!source.row_order.empty()) key_count = keys.size();
-  });
-  keys.resize(key_count);
-  return keys;
 }
 
 }  // namespace fenceline::dialect

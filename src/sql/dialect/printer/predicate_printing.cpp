@@ -59,7 +59,7 @@ std::vector<TypedSql> print_keys(const BoundExpression& node, Printer& printer) 
 
 /// Prints a kAny, kAll or kSubquery whose argument reads the rows of its subquery.
 TypedSql compare_with_subquery(const BoundExpression& node, Printer& printer) {
-  const PrintedQuery query = print_query(*node.subquery, printer);
+  const PrintedQuery query = print_query(*node.subquery, printer, QueryUse::kUnorderedRows);
   const PrintedSource& source = printer.sources[node.source] =
       node.subquery->is_volatile && !node.subquery->is_correlated()
           ? make_isolated_source(query, printer)

@@ -21,10 +21,17 @@ struct SortKey {
   bool has_nulls_first = false;
 };
 
-/// What the consumer of a query needs. In PostgreSQL, an aggregate, ARRAY, LIMIT or DISTINCT ON
-/// reads a sorted subquery in order. DuckDB's parallel pipelines and the joins that implement
-/// subqueries do not, so with kOrderedRows the consumer sorts by the same keys again.
-enum class QueryUse : std::uint8_t { kRows, kOrderedRows, kScalar, kExists };
+/// What the consumer of a query needs. In PostgreSQL, every consumer reads a sorted subquery,
+/// VALUES or a set-returning function in order. DuckDB's parallel pipelines, its materialized
+/// queries and the joins that implement subqueries do not, so a query exports the keys of its
+/// order.
+enum class QueryUse : std::uint8_t {
+  kRows,         ///< The rows arrive in their order
+  kOrderedRows,  ///< The consumer gets `PrintedQuery::order`, and sorts by it if necessary
+  kUnorderedRows,
+  kScalar,
+  kExists,
+};
 
 struct PrintedQuery {
   std::string sql;
@@ -32,6 +39,9 @@ struct PrintedQuery {
   std::vector<TypedSql> columns;
   /// With kOrderedRows, the order of the rows. An index beyond `columns` denotes a hidden column.
   std::vector<OutputOrder> order;
+  /// Whether even a consumer that takes the rows as they arrive, such as LIMIT, must sort by
+  /// `order`.
+  bool needs_sort = false;
 };
 
 /// A FROM item with an alias.
@@ -39,9 +49,10 @@ struct PrintedSource {
   std::string sql;
   std::string alias;
   std::vector<TypedSql> columns;
-  /// The order in which PostgreSQL reads the rows. Empty if it is unspecified, or if DuckDB keeps
-  /// it.
+  /// The order in which PostgreSQL reads the rows. Empty if it is unspecified.
   std::vector<SortKey> row_order;
+  /// As in `PrintedQuery`.
+  bool needs_sort = false;
 };
 
 /// The state of the SELECT whose expressions are being printed.
@@ -53,7 +64,7 @@ struct QueryLevel {
   std::map<Bound, TypedSql> projected_values;
   /// What GROUP BY lists, for each listed key.
   std::vector<std::string> group_keys;
-  /// The arrays whose elements the set-returning calls return, unless they are volatile.
+  /// The arrays whose elements the set-returning calls return.
   std::vector<std::string> expanded_arrays;
   /// The volatile aggregate and window calls.
   std::vector<Bound> volatile_calls;
@@ -97,7 +108,7 @@ struct Printer {
   std::size_t printed_byte_count = 0;
   /// Counts the volatile WITH queries and uncorrelated subqueries, which PostgreSQL runs only once.
   std::size_t volatile_subquery_count = 0;
-  /// Counts VALUES lists and set-returning calls, whose rows have an order.
+  /// Counts the set-returning calls in select lists, whose rows have an order.
   std::size_t sequence_count = 0;
   /// The kAny conditions that only select rows, so that an unknown result equals false.
   std::set<Bound> filter_conjuncts;
@@ -158,9 +169,17 @@ PrintedSource make_isolated_source(PrintedQuery query, Printer& printer);
 /// Calls `visit` for each item within `items` that is not a join.
 void visit_sources(std::span<const BoundFrom* const> items,
                    absl::FunctionRef<void(const BoundFrom&)> visit);
+
+// row_order.cpp
 /// The order of nested loops over the FROM items of the current level, up to the last one that has
 /// a `row_order`. A stored table before that one contributes its primary key.
 std::vector<SortKey> get_input_order(const Printer& printer);
+/// Whether PostgreSQL reads the rows of the current level in that order with any plan, and DuckDB
+/// may not.
+bool can_lose_input_order(const Printer& printer);
+/// The order in which the windows of `calls` leave the rows. Empty unless it is the same for all
+/// that sort.
+std::vector<SortKey> print_window_order(std::span<const Bound> calls, Printer& printer);
 
 // select_printing.cpp
 PrintedQuery print_select(const BoundQuery& query, QueryUse use, Printer& printer);

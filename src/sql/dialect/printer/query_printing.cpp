@@ -28,16 +28,18 @@ TypedSql unnest_constants(std::span<const TypedSql> values) {
 
 /// Omits ORDER BY, LIMIT and OFFSET.
 PrintedQuery print_values(const BoundQuery& query, bool is_order_used, Printer& printer) {
-  ++printer.sequence_count;
   const std::size_t row_count = query.rows.size();
   const bool is_columnar = row_count >= kMinColumnarRowCount &&
                            std::ranges::none_of(query.rows | std::views::join,
                                                 [](Bound cell) { return cell->flags.is_variable; });
-  // DuckDB does not keep the order of rows that read columns of an outer query.
-  const bool numbers_rows = is_order_used && row_count > 1 && query.is_correlated() && !is_columnar;
+  const bool numbers_rows = is_order_used && row_count > 1;
   PrintedQuery result;
   std::vector<std::string> rows(is_columnar ? 0 : row_count);
   for (std::size_t index = 0; index < query.column_count + (numbers_rows ? 1 : 0); ++index) {
+    if (is_columnar && index == query.column_count) {
+      result.columns.push_back(make_sql(kBigintType, "unnest(range({}))", row_count));
+      break;
+    }
     std::vector<TypedSql> cells;
     for (const std::span<const Bound> row : query.rows) {
       cells.push_back(index < row.size() ? print_expression(row[index], printer)
@@ -60,13 +62,13 @@ PrintedQuery print_recursive_union(const BoundCommonTable& table, const std::str
                                    Printer& printer) {
   const BoundQuery& query = *table.query;
   const std::string with = print_with(query.with, query.depth, printer);
-  const PrintedQuery first = print_query(*query.left, printer);
+  const PrintedQuery first = print_query(*query.left, printer, QueryUse::kUnorderedRows);
   std::vector<DataType> types = get_types(first.columns);
   for (DataType& type : types) type = query.is_distinct ? type : get_base_type(type);
   PrintedQuery result = convert_columns(first, types, printer);
   printer.common_tables[table.id] = {name, result.columns};
   const std::size_t volatile_subquery_count = printer.volatile_subquery_count;
-  const PrintedQuery second = print_query(*query.right, printer);
+  const PrintedQuery second = print_query(*query.right, printer, QueryUse::kUnorderedRows);
   // DuckDB runs it again in each iteration.
   if (printer.volatile_subquery_count > volatile_subquery_count)
     throw_unsupported("a volatile function in a subquery of a recursive term");
@@ -129,6 +131,14 @@ void add_recursion_reader(const BoundCommonTable& table, std::string_view body, 
                   input->second, body);
 }
 
+/// Makes the numbers of the rows of the sorted `query` its order, so that all references to it
+/// agree on the order of ties.
+PrintedQuery number_sorted_rows(const PrintedQuery& query, Printer& printer) {
+  PrintedSource source = make_source(query, printer);
+  source.columns.push_back({"row_number() OVER ()", kBigintType});
+  return hide_order_columns(select_from(source.columns, source.sql), 1, printer);
+}
+
 }  // namespace
 
 PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use) {
@@ -159,6 +169,14 @@ std::string print_with(std::span<const BoundCommonTable* const> tables, std::siz
     PrintedQuery query = table->is_recursive
                              ? print_recursive_union(*table, name, printer)
                              : print_query(*table->query, printer, QueryUse::kOrderedRows);
+    // DuckDB stores the rows of a named query in any order, unless it inlines that. An ordered
+    // query with one reference is therefore inlined here. So is any of a subquery, because DuckDB
+    // misreads a named query of a correlated subquery from a nested one. A volatile query must run
+    // only once.
+    const bool is_named = table->query->is_volatile ||
+                          (depth == 0 && (query.order.empty() || table->reference_count > 1));
+    if (is_named && !table->query->order_by.empty()) query = number_sorted_rows(query, printer);
+    query.needs_sort |= is_named;
     if (!table->is_recursive && has_output_with_effect(*table->query)) keep_all_columns(query);
     if (table->is_materialized && !table->is_recursive)
       block_fallible_pushdown(*table->query, query, printer);
@@ -171,9 +189,7 @@ std::string print_with(std::span<const BoundCommonTable* const> tables, std::siz
           fmt::format("(WITH RECURSIVE {0} AS {1} SELECT * FROM {0})", name, body);
     }
     if (depth == 0) add_recursion_reader(*table, body, printer);
-    // DuckDB misreads a named query of a correlated subquery from a nested subquery, so each
-    // reference gets a copy. A volatile query must run only once.
-    if (depth == 0 || table->query->is_volatile) {
+    if (is_named) {
       definitions.push_back(fmt::format("{} AS {}", name, body));
       query.sql = name;
     } else if (table->is_recursive) {

@@ -39,6 +39,8 @@ class SelectPrinter {
 
   /// Makes the row ID the last column of the locked table, so that each projection keeps it.
   void add_row_id_column();
+  /// Makes the row ID the order of a table whose rows the select list expands.
+  void order_by_row_id();
   void project_grouping_inputs();
   std::string print_group_key(std::size_t index);
   std::string print_group_by();
@@ -48,8 +50,9 @@ class SelectPrinter {
   void project_groups();
   /// Returns the outputs that ORDER BY or DISTINCT would repeat, but cannot.
   std::vector<Bound> find_unrepeatable_outputs() const;
-  /// Whether PostgreSQL calls nextval() or setval() of the select list after ORDER BY or LIMIT.
+  /// Whether the rows must be sorted or limited before the select list calls nextval() or setval().
   bool defers_sequence_calls() const;
+  bool can_limit_sorted_rows() const;
   /// Refuses a LIMIT that cannot precede the calls of nextval() and setval().
   void check_limited_sequence_calls() const;
   /// Sorts and limits the rows in a subquery, which also computes `window_calls`.
@@ -58,14 +61,16 @@ class SelectPrinter {
   std::string get_sort_key(std::size_t index) const;
   std::string print_distinct() const;
   std::string print_row_count(Bound count, std::string_view keyword, ErrorCode code);
-  std::string print_order(std::span<const SortKey> keys) const;
+  /// Appends keys that keep the elements of the set-returning calls of each row adjacent and in
+  /// order. PostgreSQL calls those functions after it sorts, and DuckDB before.
+  void add_element_keys(std::vector<SortKey>& keys) const;
   /// The rank of a row in the order of the query, for WITH TIES.
   std::string print_rank() const;
-  /// Returns the clauses from QUALIFY on.
-  std::string print_limits(const std::string& order);
-  /// `input_order` is that of a query without ORDER BY, by which it sorts again if
-  /// `restores_order`.
-  PrintedQuery assemble_query(std::vector<SortKey> input_order, bool restores_order, QueryUse use);
+  /// Returns the clauses from QUALIFY on. With `keeps_skipped_rows`, they also yield the rows
+  /// before the offset.
+  std::string print_limits(const std::string& order, bool keeps_skipped_rows = false);
+  /// `input_order` is that of a query without ORDER BY.
+  PrintedQuery assemble_query(std::vector<SortKey> input_order, QueryUse use);
 
   const BoundQuery& query_;
   Printer& printer_;
@@ -73,7 +78,12 @@ class SelectPrinter {
   QueryLevel* outer_level_;
   std::vector<TypedSql> outputs_;
   std::optional<SourceId> locked_source_;
-  bool has_printed_limits_ = false;
+  /// Whether the rows may arrive in another order than that of `input_order`.
+  bool needs_sort_ = false;
+  bool is_ordered_by_row_id_ = false;
+  /// What `project_sorted_rows` has done.
+  bool has_sorted_rows_ = false;
+  bool has_printed_limit_ = false;
 };
 
 void SelectPrinter::add_row_id_column() {
@@ -84,6 +94,15 @@ void SelectPrinter::add_row_id_column() {
   locked_source_ = item.source;
   PrintedSource& source = printer_.sources[item.source];
   source.columns.push_back(make_sql(kBigintType, "{}.rowid", source.alias));
+}
+
+void SelectPrinter::order_by_row_id() {
+  if (query_.from.size() != 1 || query_.from[0]->kind != BoundFromKind::kTable ||
+      query_.is_grouped || !query_.order_by.empty())
+    return;
+  PrintedSource& source = printer_.sources[query_.from[0]->source];
+  source.row_order = {{source.alias + ".rowid"}};
+  is_ordered_by_row_id_ = true;
 }
 
 void SelectPrinter::project_grouping_inputs() {
@@ -201,14 +220,20 @@ std::vector<Bound> SelectPrinter::find_unrepeatable_outputs() const {
 }
 
 bool SelectPrinter::defers_sequence_calls() const {
-  return (!query_.order_by.empty() || query_.limit != nullptr) && !query_.from.empty() &&
-         !query_.is_distinct && !has_set_returning_calls() &&
+  const bool is_sorted = !query_.order_by.empty();
+  return (is_sorted || query_.limit != nullptr || needs_sort_) && !query_.from.empty() &&
+         (!query_.is_distinct || (is_sorted && !query_.distinct_on.empty())) &&
          has_output_with_effect(query_, EffectKind::kSequence);
+}
+
+bool SelectPrinter::can_limit_sorted_rows() const {
+  // SKIP LOCKED replaces the LIMIT at the end of the statement.
+  return !locked_source_ && !query_.keeps_ties && !query_.is_distinct && !has_set_returning_calls();
 }
 
 void SelectPrinter::check_limited_sequence_calls() const {
   if (query_.limit == nullptr || (query_.from.empty() && !has_set_returning_calls())) return;
-  const bool limits_first = defers_sequence_calls() && !locked_source_ && !query_.keeps_ties;
+  const bool limits_first = defers_sequence_calls() && can_limit_sorted_rows();
   if (has_effect(query_.where, EffectKind::kSequence) ||
       (!limits_first && has_output_with_effect(query_, EffectKind::kSequence))) {
     throw_error(ErrorCode::kFeatureNotSupported,
@@ -219,24 +244,46 @@ void SelectPrinter::check_limited_sequence_calls() const {
 
 void SelectPrinter::project_sorted_rows(std::vector<Bound> window_calls) {
   std::vector<Bound> inputs = std::move(window_calls);
-  // The join that implements a subquery of another output would reorder the sorted rows.
+  // The join that implements a subquery would reorder the sorted rows.
+  const auto add_subqueries = [&](this const auto& self, Bound node) -> void {
+    if (node->subquery != nullptr && !has_effect(node)) return inputs.push_back(node);
+    const bool defines_variable = node->kind == BoundKind::kLet || node->kind == BoundKind::kAny ||
+                                  node->kind == BoundKind::kAll;
+    if (node->subquery == nullptr && node->call == nullptr)
+      std::ranges::for_each(node->arguments.first(defines_variable ? 1 : node->arguments.size()),
+                            self);
+  };
   for (std::size_t index = 0; index < query_.outputs.size(); ++index) {
     const Bound output = query_.outputs[index].expression;
-    if (!has_effect(output) || std::ranges::contains(query_.order_by, index, &OutputOrder::index))
-      inputs.push_back(output);
+    const bool is_key = std::ranges::contains(query_.order_by, index, &OutputOrder::index) ||
+                        std::ranges::contains(query_.distinct_on, index);
+    if (is_key && output->flags.has_unnest)
+      throw_unsupported("nextval or setval in a query that sorts by a set-returning function");
+    is_key || !(output->flags.is_volatile || output->flags.has_unnest) ? inputs.push_back(output)
+                                                                       : add_subqueries(output);
   }
   project_expressions(inputs, printer_);
+  const auto print_key = [&](std::size_t index) {
+    return make_sort_key(print_expression(query_.outputs[index].expression, printer_));
+  };
   std::vector<SortKey> keys;
-  if (query_.order_by.empty() && !query_.is_grouped && !level_.has_sorting_windows)
+  if (query_.order_by.empty() && !query_.is_grouped && !level_.has_sorting_windows &&
+      (needs_sort_ || query_.from.size() > 1 || query_.from[0]->kind == BoundFromKind::kJoin))
     keys = get_input_order(printer_);
-  for (const auto& [index, is_descending, has_nulls_first] : query_.order_by) {
-    const TypedSql value = print_expression(query_.outputs[index].expression, printer_);
-    keys.push_back({make_sort_key(value), is_descending, has_nulls_first});
+  for (const auto& [index, is_descending, has_nulls_first] : query_.order_by)
+    keys.push_back({print_key(index), is_descending, has_nulls_first});
+  const std::string order = format_order_by(keys);
+  if (query_.is_distinct) {
+    level_.clauses += fmt::format(" QUALIFY row_number() OVER (PARTITION BY {}{}) = 1",
+                                  fmt::join(query_.distinct_on | std::views::transform(print_key) |
+                                                std::ranges::to<std::vector>(),
+                                            ", "),
+                                  order);
   }
-  // SKIP LOCKED replaces the LIMIT at the end of the statement.
-  const bool applies_limits = !locked_source_ && !query_.keeps_ties;
-  level_.clauses += applies_limits ? print_limits(format_order_by(keys)) : format_order_by(keys);
-  has_printed_limits_ = applies_limits;
+  // PostgreSQL also evaluates the select list for the rows that OFFSET skips.
+  level_.clauses += can_limit_sorted_rows() ? print_limits(order, true) : order;
+  has_printed_limit_ = can_limit_sorted_rows();
+  has_sorted_rows_ = true;
   project_values({}, printer_);
 }
 
@@ -258,7 +305,7 @@ std::string SelectPrinter::get_sort_key(std::size_t index) const {
 }
 
 std::string SelectPrinter::print_distinct() const {
-  if (!is_select_distinct()) return "";
+  if (!is_select_distinct() || has_sorted_rows_) return "";
   std::vector<std::string> keys;
   for (const std::size_t index : query_.distinct_on) keys.push_back(get_sort_key(index));
   if (keys.empty()) {
@@ -277,15 +324,14 @@ std::string SelectPrinter::print_row_count(Bound count, std::string_view keyword
                             {code, fmt::format("{} must not be negative", keyword)});
 }
 
-std::string SelectPrinter::print_order(std::span<const SortKey> keys) const {
-  std::string order = format_order_by(keys);
-  if (order.empty() || is_select_distinct() || !has_set_returning_calls()) return order;
-  // PostgreSQL calls set-returning functions after it sorts, and DuckDB before. Further keys keep
-  // the elements of each input row adjacent and in order.
-  order += ", row_number() OVER ()";
+void SelectPrinter::add_element_keys(std::vector<SortKey>& keys) const {
+  const bool has_one_row = query_.is_grouped
+                               ? query_.group_keys.empty() && query_.grouping_sets.empty()
+                               : query_.from.empty();
+  if (is_select_distinct() || !has_set_returning_calls() || (keys.empty() && !has_one_row)) return;
+  if (!has_one_row && !is_ordered_by_row_id_) keys.push_back({"row_number() OVER ()"});
   for (const std::string& array : level_.expanded_arrays)
-    order += fmt::format(", unnest(range(len({}))) ASC NULLS LAST", array);
-  return order;
+    keys.push_back({fmt::format("unnest(range(len({})))", array)});
 }
 
 std::string SelectPrinter::print_rank() const {
@@ -305,8 +351,10 @@ std::string SelectPrinter::print_rank() const {
   return fmt::format("rank() OVER ({})", format_order_by(keys));
 }
 
-std::string SelectPrinter::print_limits(const std::string& order) {
-  if (has_printed_limits_ || (query_.limit == nullptr && query_.offset == nullptr)) return order;
+std::string SelectPrinter::print_limits(const std::string& order, bool keeps_skipped_rows) {
+  if ((query_.limit == nullptr || has_printed_limit_) &&
+      (query_.offset == nullptr || keeps_skipped_rows))
+    return order;
   std::string offset =
       print_row_count(query_.offset, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
   std::string limit = print_row_count(query_.limit, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
@@ -320,6 +368,7 @@ std::string SelectPrinter::print_limits(const std::string& order) {
   }
   if (&query_ == printer_.statement.query) printer_.limit_size = limit.size();
   const std::string offset_clause = query_.offset != nullptr ? " OFFSET " + offset : "";
+  if (has_printed_limit_) return order + offset_clause;
   if (query_.keeps_ties) {
     return fmt::format(" QUALIFY coalesce({0} > 0 AND {1} - coalesce({2}, 0) <= {0}, true){3}{4}",
                        limit, print_rank(), offset, order, offset_clause);
@@ -327,33 +376,42 @@ std::string SelectPrinter::print_limits(const std::string& order) {
   if (query_.offset == nullptr) return fmt::format("{} LIMIT {}", order, limit);
   // A correlated subquery returns no rows if the sum of its limit and offset overflows. DuckDB
   // reads a NULL limit as the largest one, and least ignores NULL. The offset is checked first.
-  return fmt::format("{} LIMIT least({} - coalesce({}, 0), {}){}", order, max_row_count, offset,
-                     limit, offset_clause);
+  limit = fmt::format("least({} - coalesce({}, 0), {})", max_row_count, offset, limit);
+  if (!keeps_skipped_rows) return fmt::format("{} LIMIT {}{}", order, limit, offset_clause);
+  return fmt::format("{0} LIMIT CASE WHEN {1} = 0 THEN 0 ELSE {1} + coalesce({2}, 0) END", order,
+                     limit, offset);
 }
 
-PrintedQuery SelectPrinter::assemble_query(std::vector<SortKey> input_order, bool restores_order,
-                                           QueryUse use) {
+PrintedQuery SelectPrinter::assemble_query(std::vector<SortKey> input_order, QueryUse use) {
   const bool is_sorted = !query_.order_by.empty();
   std::vector<SortKey> keys = is_sorted ? std::vector<SortKey>() : std::move(input_order);
   for (const auto& [index, is_descending, has_nulls_first] : query_.order_by)
     keys.push_back({get_sort_key(index), is_descending, has_nulls_first});
+  add_element_keys(keys);
+  const bool is_limited = query_.limit != nullptr || query_.offset != nullptr;
+  const bool is_correlated = query_.is_correlated();
+  // Another sort would reorder the ties, whose sequence values ascend.
+  const bool is_in_order = has_sorted_rows_ && !is_correlated && !query_.keeps_ties;
+  const bool sorts_rows =
+      !is_in_order &&
+      (is_sorted || !query_.distinct_on.empty() || ((needs_sort_ || is_correlated) && is_limited) ||
+       (needs_sort_ && use == QueryUse::kRows && !is_correlated));
   PrintedQuery result{
-      .columns = {outputs_.begin(), outputs_.begin() + std::ssize(query_.get_columns())}};
+      .columns = {outputs_.begin(), outputs_.begin() + std::ssize(query_.get_columns())},
+      .needs_sort = needs_sort_ && !sorts_rows && !is_in_order};
   if (locked_source_) result.columns.push_back(printer_.sources[*locked_source_].columns.back());
   std::string select_list = print_distinct() + format_select_list(result.columns);
-  // The rows of one set-returning call have equal keys, so another sort would reorder them.
-  const bool exports_order = use == QueryUse::kOrderedRows && !has_set_returning_calls();
   std::size_t column_count = std::max<std::size_t>(query_.column_count, 1);
-  for (std::size_t index = 0; exports_order && index < keys.size(); ++index) {
+  for (std::size_t index = 0; use == QueryUse::kOrderedRows && index < keys.size(); ++index) {
     const SortKey& key = keys[index];
-    if (is_sorted && is_sorted_by_position(query_.order_by[index].index)) {
+    if (index < query_.order_by.size() && is_sorted_by_position(query_.order_by[index].index)) {
       result.order.push_back(query_.order_by[index]);
     } else {
       select_list += format_hidden_column(key.sql, column_count);
       result.order.push_back({column_count++, key.is_descending, key.has_nulls_first});
     }
   }
-  const std::string limits = print_limits(is_sorted || restores_order ? print_order(keys) : "");
+  const std::string limits = print_limits(sorts_rows ? format_order_by(keys) : "");
   result.sql = fmt::format("SELECT {}{}{}", select_list, level_.clauses, limits);
   return result;
 }
@@ -364,7 +422,9 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
                          !query_.is_correlated() && !query_.is_grouped && query_.order_by.empty();
   if (!query_.from.empty()) level_.clauses = " FROM " + print_from(query_.from, printer_);
   if (&query_ == printer_.statement.query && printer_.statement.locks_rows) add_row_id_column();
-  const std::size_t alias_count = printer_.alias_count;
+  if (has_set_returning_calls() && (use == QueryUse::kOrderedRows || query_.is_correlated()))
+    order_by_row_id();
+  needs_sort_ = !query_.is_grouped && can_lose_input_order(printer_);
   level_.clauses += print_condition("WHERE", query_.where, printer_);
   project_grouping_inputs();
   level_.clauses += print_group_by();
@@ -372,38 +432,45 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
                        std::ranges::to<std::vector>();
   const std::vector<Bound> window_calls = find_nodes(outputs, BoundKind::kWindowCall);
   const std::vector<Bound> unrepeatable_outputs = find_unrepeatable_outputs();
+  // The keys of `add_element_keys` repeat each array.
+  std::vector<Bound> volatile_arrays;
+  for (const Bound call : find_nodes(outputs, BoundKind::kUnnest)) {
+    if (call->flags.is_volatile) volatile_arrays.push_back(call->arguments[0]);
+  }
   const bool projects_groups =
-      query_.is_grouped && (defers_sequence_calls() || !unrepeatable_outputs.empty() ||
-                            std::ranges::any_of(window_calls, [&](Bound call) {
-                              return needs_projected_inputs(*call, query_);
-                            }));
+      query_.is_grouped &&
+      (defers_sequence_calls() || !unrepeatable_outputs.empty() || !volatile_arrays.empty() ||
+       std::ranges::any_of(window_calls,
+                           [&](Bound call) { return needs_projected_inputs(*call, query_); }));
   if (projects_groups) project_groups();
   project_window_inputs(window_calls, printer_);
   project_expressions(unrepeatable_outputs, printer_);
   check_limited_sequence_calls();
   if (defers_sequence_calls()) project_sorted_rows(window_calls);
+  project_expressions(volatile_arrays, printer_);
   LocalizedColumns localized(printer_);
   localize_window_columns(window_calls, localized, printer_);
   print_outputs();
   if (!projects_groups) print_having(use);
-  if (query_.is_grouped || level_.has_sorting_windows || has_set_returning_calls() ||
-      (query_.is_distinct && query_.distinct_on.empty())) {
-    return assemble_query({}, false, use);
-  }
-  // Whether DuckDB may select or return the rows in another order than it reads them. It implements
-  // a subquery as a join, also if that is this query itself.
-  const bool can_reorder =
-      query_.from.size() == 1 && query_.from[0]->kind != BoundFromKind::kJoin &&
-      (!query_.distinct_on.empty() ||
-       (query_.is_correlated() ? query_.limit != nullptr || query_.offset != nullptr
-                               : printer_.alias_count > alias_count));
-  return assemble_query(get_input_order(printer_), can_reorder, use);
+  if (!query_.order_by.empty() || (query_.is_distinct && query_.distinct_on.empty()))
+    return assemble_query({}, use);
+  if (!level_.has_sorting_windows)
+    return assemble_query(query_.is_grouped ? std::vector<SortKey>() : get_input_order(printer_),
+                          use);
+  needs_sort_ = false;
+  const bool exports_window_order =
+      use == QueryUse::kOrderedRows && !has_sorted_rows_ && !query_.is_distinct &&
+      std::ranges::none_of(window_calls, [](Bound call) { return call->flags.has_subquery; });
+  return assemble_query(
+      exports_window_order ? print_window_order(window_calls, printer_) : std::vector<SortKey>(),
+      use);
 }
 
 PrintedQuery SelectPrinter::print_result_clauses(const PrintedSource& input, QueryUse use) {
   print_outputs();
   level_.clauses = " FROM " + input.sql;
-  return assemble_query(input.row_order, true, use);
+  needs_sort_ = true;
+  return assemble_query(input.row_order, use);
 }
 
 }  // namespace

@@ -58,13 +58,17 @@ PrintedQuery combine_queries(const BoundQuery& operation, const PrintedQuery& le
 }
 
 /// Keeps conditions on float columns above `difference`. In an input, one that distinguishes -0
-/// from 0 could remove the row that cancels another.
-PrintedQuery block_float_pushdown(const PrintedQuery& difference, Printer& printer) {
-  const auto is_float = [](const TypedSql& column) { return is_float_type(column.type.id); };
-  if (std::ranges::none_of(difference.columns, is_float)) return difference;
+/// from 0 could remove the row that cancels another. Keeps all conditions above an antijoin, in
+/// whose input they could fail for a removed row.
+PrintedQuery block_pushdown(const PrintedQuery& difference, Printer& printer) {
+  const bool is_antijoin = std::ranges::any_of(difference.columns, needs_sort_key, &TypedSql::type);
+  const auto is_blocked = [&](const TypedSql& column) {
+    return is_antijoin || is_float_type(column.type.id);
+  };
+  if (std::ranges::none_of(difference.columns, is_blocked)) return difference;
   PrintedSource source = make_source(difference, printer);
   for (TypedSql& column : source.columns) {
-    if (is_float(column)) column = make_null_unless({"pg_opaque_true()"}, column);
+    if (is_blocked(column)) column = make_null_unless({"pg_opaque_true()"}, column);
   }
   return select_from(source.columns, source.sql);
 }
@@ -74,9 +78,15 @@ bool is_unsorted_union_all(const BoundQuery& query) {
 }
 
 bool has_sorted_input(const BoundQuery& query) {
-  return !query.order_by.empty() ||
-         (is_unsorted_union_all(query) &&
-          (has_sorted_input(*query.left) || has_sorted_input(*query.right)));
+  check_statement_limits();
+  if (!query.order_by.empty()) return true;
+  if (is_unsorted_union_all(query))
+    return has_sorted_input(*query.left) || has_sorted_input(*query.right);
+  if (query.from.size() != 1 || query.is_grouped || query.is_distinct) return false;
+  const BoundCommonTable* table = query.from[0]->common_table;
+  const BoundQuery* input =
+      table != nullptr && !table->is_recursive ? table->query : query.from[0]->subquery;
+  return input != nullptr && has_sorted_input(*input);
 }
 
 /// Appends two columns: `input_index`, and the number of each row if `input` has an order.
@@ -116,12 +126,16 @@ PrintedQuery print_set_operation(const BoundQuery& query, bool is_order_used, Pr
   if (is_order_used && is_unsorted_union_all(query) &&
       (has_sorted_input(query) || query.depth > 0)) {
     std::int64_t input_count = 0;
-    return hide_order_columns(print_numbered_union(query, input_count, printer), 2, printer);
+    PrintedQuery result =
+        hide_order_columns(print_numbered_union(query, input_count, printer), 2, printer);
+    result.needs_sort = query.depth > 0;
+    return result;
   }
-  const PrintedQuery left = print_query(*query.left, printer);
+  const QueryUse use = is_unsorted_union_all(query) ? QueryUse::kRows : QueryUse::kUnorderedRows;
+  const PrintedQuery left = print_query(*query.left, printer, use);
   const PrintedQuery result =
-      combine_queries(query, left, print_query(*query.right, printer), printer);
-  return query.form == QueryForm::kExcept ? block_float_pushdown(result, printer) : result;
+      combine_queries(query, left, print_query(*query.right, printer, use), printer);
+  return query.form == QueryForm::kExcept ? block_pushdown(result, printer) : result;
 }
 
 std::vector<DataType> choose_column_types(const BoundQuery& operation, const PrintedQuery& left,

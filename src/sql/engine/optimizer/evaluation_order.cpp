@@ -17,6 +17,7 @@
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/functions/scalar_kernel.h"
 #include "sql/engine/expression_search.h"
+#include "sql/engine/session_functions.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -134,6 +135,23 @@ void finish_filters(OperatorPointer& plan) {
   }
 }
 
+bool calls_volatile_session_function(const ExpressionPointer& expression) {
+  return contains_expression(*expression, [](const duckdb::Expression& node) {
+    const auto* call = get_function_call(node);
+    return call != nullptr && call->function.stability == duckdb::FunctionStability::VOLATILE &&
+           is_session_function(call->function.name);
+  });
+}
+
+/// Makes functions such as nextval() get the rows in their order. DuckDB runs the pipeline of a
+/// barrier as one task, and without buffers that reorder chunks, unless its rows have no order.
+void serialize_session_calls(OperatorPointer& plan) {
+  for (OperatorPointer& child : plan->children) serialize_session_calls(child);
+  if (plan->children.size() == 1 &&
+      std::ranges::any_of(plan->expressions, calls_volatile_session_function))
+    add_barrier(plan->children[0]);
+}
+
 }  // namespace
 
 bool has_volatile_expression(duckdb::LogicalOperator& plan) {
@@ -150,7 +168,10 @@ void restrict_evaluation_order(duckdb::DatabaseInstance& database) {
                  [] { duckdb::FlattenDependentJoins::is_volatile = has_outer_row_marker; });
   auto& extension = duckdb::DBConfig::GetConfig(database).optimizer_extensions.emplace_back();
   extension.pre_optimize_function = [](auto&, auto& plan) { protect_volatile_expressions(plan); };
-  extension.optimize_function = [](auto&, auto& plan) { finish_filters(plan); };
+  extension.optimize_function = [](auto&, auto& plan) {
+    finish_filters(plan);
+    serialize_session_calls(plan);
+  };
 }
 
 }  // namespace fenceline::dialect

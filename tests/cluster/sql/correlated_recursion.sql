@@ -1,0 +1,21 @@
+-- Recursive queries whose terms read an outer row.
+SELECT id, (WITH RECURSIVE r (n) AS ((SELECT id FROM accounts ORDER BY id LIMIT 1) UNION ALL SELECT n + 1 FROM r WHERE n < a.id) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (id, 0) IN (WITH RECURSIVE r (n) AS ((SELECT id FROM accounts ORDER BY id LIMIT 1) UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT n, 0 FROM r) FROM accounts;
+SELECT id, (WITH RECURSIVE r (n) AS ((SELECT DISTINCT id FROM accounts WHERE id = 1) UNION ALL SELECT n + 1 FROM r WHERE n < a.id) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (id, 0) IN (WITH RECURSIVE r (n) AS ((SELECT DISTINCT id FROM accounts WHERE id = 1) UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT n, 0 FROM r) FROM accounts;
+SELECT id, (WITH RECURSIVE r (n) AS ((SELECT id FROM accounts WHERE id < 3 ORDER BY id) UNION ALL SELECT n + 1 FROM r WHERE n < a.id) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (id, 0) IN (WITH RECURSIVE r (n) AS ((SELECT id FROM accounts WHERE id < 3 ORDER BY id) UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT n, 0 FROM r) FROM accounts;
+SELECT id, (WITH RECURSIVE r (n) AS ((SELECT 1 UNION SELECT 2) UNION ALL SELECT n + 1 FROM r WHERE n < a.id) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (id, 0) IN (WITH RECURSIVE r (n) AS ((SELECT 1 UNION SELECT 2) UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT n, 0 FROM r) FROM accounts;
+SELECT id, (WITH RECURSIVE r (n) AS ((SELECT id FROM accounts EXCEPT SELECT id + 1 FROM accounts) UNION ALL SELECT n + 1 FROM r WHERE n < a.id) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (id, 0) IN (WITH RECURSIVE r (n) AS ((SELECT id FROM accounts EXCEPT SELECT id + 1 FROM accounts) UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT n, 0 FROM r) FROM accounts;
+SELECT id, (WITH RECURSIVE r (n) AS ((VALUES (1), (2)) UNION ALL SELECT n + 1 FROM r WHERE n < a.id) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (id, 0) IN (WITH RECURSIVE r (n) AS ((VALUES (1), (2)) UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT n, 0 FROM r) FROM accounts;
+SELECT id, n FROM accounts a, LATERAL (WITH RECURSIVE r (n) AS ((SELECT id FROM accounts ORDER BY id LIMIT 1) UNION SELECT n + 2 FROM r WHERE n < a.id AND a.name <> '') TABLE r) t;
+SELECT id, (WITH RECURSIVE r (n) AS (SELECT a.id UNION ALL SELECT child FROM r JOIN (SELECT id AS parent, child FROM accounts, unnest(ARRAY[2 * id, 2 * id + 1]) child) e ON parent = n) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (WITH RECURSIVE r (n) AS (SELECT a.id UNION ALL SELECT child FROM r JOIN (SELECT id AS parent, (SELECT max(id) FROM accounts WHERE parent_id = p.id) AS child FROM accounts p) e ON parent = n) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (WITH RECURSIVE r (n) AS (SELECT a.id UNION ALL SELECT child FROM r JOIN (SELECT parent_id AS parent, id AS child FROM accounts c WHERE EXISTS (SELECT FROM lines WHERE account_id = c.id)) e ON parent = n) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (WITH RECURSIVE r (n) AS (SELECT a.id UNION ALL SELECT child FROM r JOIN (SELECT id AS parent, child FROM accounts, unnest(ARRAY[2 * id, 2 * id + a.id]) child) e ON parent = n) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (WITH RECURSIVE r (n) AS (SELECT a.id UNION ALL SELECT child FROM r, unnest(ARRAY[2 * n, 2 * n + 1]) child WHERE n < 9) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (WITH RECURSIVE r (n) AS (SELECT a.id UNION ALL SELECT (SELECT max(id) FROM accounts p WHERE parent_id = n AND EXISTS (SELECT FROM lines WHERE account_id = p.id)) FROM r WHERE n < 9) SELECT sum(n) FROM r) FROM accounts a;
+SELECT id, (WITH RECURSIVE r (n) AS (SELECT a.id UNION ALL SELECT n + 1 FROM r WHERE n < (SELECT max(child) FROM accounts, unnest(ARRAY[id, 2]) child)) SELECT sum(n) FROM r) FROM accounts a;
