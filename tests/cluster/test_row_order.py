@@ -174,3 +174,8 @@ def test_offset_calls_nextval_for_skipped_rows(connections, order, limits):
 )
 def test_nested_union_returns_all_inputs(connections, union, query):
     assert_same_order(connections, union.format(*map(query.format, range(3))))
+
+
+def test_planning_does_not_evaluate_a_volatile_series_bound(connections):
+    query = "SELECT max(n) FROM generate_series(1, nextval('numbers')) n"
+    assert_same_order(connections, f"EXPLAIN {query}; {query}")

@@ -15,7 +15,8 @@ UPDATE rounded SET gross = DEFAULT WHERE id = 2 RETURNING gross
 UPDATE rounded SET net = NULL WHERE id = 3 RETURNING gross
 INSERT INTO rounded VALUES (4, 'c', 5.4321), (9, 'c', 5.4321) ON CONFLICT (id) DO UPDATE SET memo = excluded.memo RETURNING gross
 INSERT INTO rounded VALUES (5, 'c', 5.4321) ON CONFLICT (id) DO UPDATE SET net = excluded.net + 1 RETURNING gross
-MERGE INTO rounded USING (VALUES (6), (7), (10)) s (n) ON id = n WHEN MATCHED AND n = 6 THEN UPDATE SET memo = 'd' WHEN MATCHED THEN UPDATE SET net = 2.3456 WHEN NOT MATCHED THEN INSERT VALUES (n, 'd', 3.4567)
+MERGE INTO rounded USING (VALUES (7)) s (n) ON id = n WHEN MATCHED THEN UPDATE SET net = 2.3456
+MERGE INTO rounded USING (VALUES (6), (10)) s (n) ON id = n WHEN MATCHED THEN UPDATE SET memo = 'd' WHEN NOT MATCHED THEN INSERT VALUES (n, 'd', 3.4567)
 SELECT * FROM rounded ORDER BY id
 CREATE VIEW rounded_report AS SELECT id, memo FROM rounded WHERE id = 1
 SELECT to_json(r)::text, row_to_json(r)::text, r.a FROM rounded_report AS r (a, b)

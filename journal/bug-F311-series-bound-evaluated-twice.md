@@ -1,0 +1,16 @@
+# F311: A volatile bound of generate_series was evaluated twice
+
+- State: fixed
+- Test: `tests/cluster/test_row_order.py::test_planning_does_not_evaluate_a_volatile_series_bound`
+
+**Found by** a model-run test.
+
+**Symptom.** The first join of a new table called `nextval` twice for `generate_series(1, nextval(...))`. `EXPLAIN`
+called it too.
+
+**Cause.** DuckDB evaluates the arguments of a table function whenever it plans, and a provisional row estimate makes it
+plan again.
+
+**Fix.** A series with a volatile argument is printed as an array, which is computed during execution.
+
+**Cost.** Such a series is held in memory.
