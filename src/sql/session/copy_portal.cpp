@@ -30,6 +30,12 @@ std::string make_source_query(const CopyStatement& copy) {
                      quote_identifier(table.name));
 }
 
+Task<Result<std::optional<RowBatch>>> fetch_next_batch(Portal& portal,
+                                                       std::optional<RowBatch> fetched_batch) {
+  if (fetched_batch) co_return fetched_batch;
+  co_return co_await portal.fetch_batch(Portal::kAllRows);
+}
+
 class CopyPortal final : public SessionPortal, public CopyTransfer {
  public:
   CopyPortal(SessionState& session, std::shared_ptr<const PreparedStatement> statement,
@@ -143,20 +149,33 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context_, copy_.table));
     const TableEntry* entry =
         copy_.query.empty() && !parent ? find_table(context_, copy_.table) : nullptr;
-    if (parent && copy_.query.empty()) CO_RETURN_IF_ERROR(co_await list_partition_columns(*parent));
-    Task<Status> start = entry ? start_table_output(*entry) : start_query_output();
-    co_return co_await std::move(start);
+    if (entry != nullptr) co_return co_await start_table_output(*entry);
+    if (parent && copy_.query.empty()) co_return co_await start_partition_output(*parent);
+    CO_ASSIGN_OR_RETURN(const auto portal, co_await bind_source_query(copy_));
+    co_return co_await start_query_output(portal);
   }
 
-  /// Unlike `SELECT *`, COPY omits generated columns.
-  Task<Status> list_partition_columns(const TableName& parent) {
-    CO_ASSIGN_OR_RETURN(const auto table,
-                        co_await load_version(context_, *find_table(context_, parent)));
+  /// Unlike `SELECT *`, COPY omits generated columns. The query that lists the others has its own
+  /// snapshot, so this starts again if the definition has changed in between.
+  Task<Status> start_partition_output(const TableName& parent) {
+    const TableEntry& entry = *find_table(context_, parent);
+    CO_ASSIGN_OR_RETURN(const auto table, co_await load_version(context_, entry));
     CO_ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy_, *table->definition));
-    copy_.columns.clear();
+    CopyStatement copy = copy_;
+    copy.columns.clear();
     for (const std::size_t index : indexes)
-      copy_.columns.push_back(table->definition->columns[index].name);
-    co_return Status();
+      copy.columns.push_back(table->definition->columns[index].name);
+    auto portal = co_await bind_source_query(copy);
+    CO_ASSIGN_OR_RETURN(const StatementContext later_context, co_await session_.make_context());
+    const TableEntry* later_entry = find_table(later_context, parent);
+    if (later_entry == nullptr || later_entry->id != entry.id ||
+        later_entry->definition_version != entry.definition_version) {
+      portal = nullptr;
+      CO_RETURN_IF_ERROR(context_.check_interrupts());
+      co_return co_await start_output();
+    }
+    CO_RETURN_IF_ERROR(portal);
+    co_return co_await start_query_output(*portal);
   }
 
   Task<Status> start_table_output(const TableEntry& entry) {
@@ -186,17 +205,28 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
   }
 
   /// Also serves a name that is no stored table, such as that of a system view.
-  Task<Status> start_query_output() {
-    const std::string sql = make_source_query(copy_);
+  Task<Result<std::shared_ptr<SessionPortal>>> bind_source_query(const CopyStatement& copy) {
+    const std::string sql = make_source_query(copy);
     const PreparedStatement without_parameters;
-    CO_ASSIGN_OR_RETURN(const auto portal,
-                        co_await bind_nested_query(session_, sql, without_parameters, {}));
+    co_return co_await bind_nested_query(session_, sql, without_parameters, {});
+  }
+
+  Task<Status> start_query_output(std::shared_ptr<SessionPortal> portal) {
     if (portal->get_result_columns().empty()) {
       co_return make_error(ErrorCode::kFeatureNotSupported,
                            "COPY query must have a RETURNING clause");
     }
-    co_return create_output(portal->get_result_columns(),
-                            make_query_source([portal] { return portal->fetch_batch(kAllRows); }));
+    // A write plans again after it has locked its table, which can change how it represents values.
+    std::optional<RowBatch> first_batch;
+    if (!portal->is_read()) {
+      CO_RETURN_IF_ERROR(
+          make_copy_format(copy_, portal->get_result_columns(), context_.settings->format_options));
+      CO_ASSIGN_OR_RETURN(first_batch, co_await portal->fetch_batch(kAllRows));
+    }
+    auto fetch = [portal, first_batch = std::move(first_batch)]() mutable {
+      return fetch_next_batch(*portal, std::exchange(first_batch, {}));
+    };
+    co_return create_output(portal->get_result_columns(), make_query_source(std::move(fetch)));
   }
 
   Status create_output(std::span<const ResultColumn> columns,

@@ -171,13 +171,13 @@ Task<Result<CommandResult>> execute_create_table_as(SessionState& session,
                                                     std::vector<Value> parameters) {
   const std::string tag = "CREATE TABLE AS";
   CO_RETURN_IF_ERROR(session.transaction.check_writable(tag));
-  CO_ASSIGN_OR_RETURN(const ddl::Statement creation,
-                      co_await describe_new_table(session, command, statement));
+  CO_ASSIGN_OR_RETURN(const NewTable table,
+                      co_await describe_new_table(session, command, statement, parameters));
   const std::size_t notice_count = session.notices.size();
-  CO_RETURN_IF_ERROR(co_await execute_ddl(session, creation));
+  CO_RETURN_IF_ERROR(co_await execute_ddl(session, table.creation));
   // Only IF NOT EXISTS adds a notice, when it skips the table.
   if (session.notices.size() > notice_count || !command.has_data) co_return CommandResult{tag};
-  co_return co_await fill_new_table(session, command, statement, std::move(parameters));
+  co_return co_await fill_new_table(session, command, statement, table, std::move(parameters));
 }
 
 const ddl::CreateTableAs* find_create_table_as(const StatementBody* body) {
