@@ -43,7 +43,7 @@ AwsRuntime& get_aws_runtime() {
   return runtime;
 }
 
-/// Keeps a `credential_process` from inheriting sockets, which Asio opens without close-on-exec.
+/// Keeps a `credential_process` from inheriting what libraries open without close-on-exec.
 void mark_descriptors_close_on_exec() {
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {

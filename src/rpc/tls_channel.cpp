@@ -3,7 +3,6 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/write.hpp>
@@ -165,9 +164,19 @@ Task<> TlsChannel::connect(NetworkAddress address, char preamble) {
     asio::ip::tcp::resolver resolver(executor_);
     const auto endpoints =
         co_await resolver.async_resolve(address.host, std::to_string(address.port));
-    // Connecting would reopen the socket.
-    if (is_closed_) co_return;
-    co_await asio::async_connect(socket_, endpoints);
+    boost::system::error_code error = asio::error::host_not_found;
+    for (const asio::ip::tcp::endpoint endpoint : endpoints) {
+      // Connecting would reopen the socket.
+      if (is_closed_) co_return;
+      socket_.close();
+      // Asio's own call lacks SOCK_CLOEXEC, so a `credential_process` could inherit the socket.
+      socket_.assign(endpoint.protocol(),
+                     socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0), error);
+      if (!error)
+        co_await socket_.async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));
+      if (!error) break;
+    }
+    if (error) throw boost::system::system_error(error);
     co_await run_handshake(0);
     if (!session_.encrypt_bytes(std::string{kProtocolVersion, preamble})) close();
   } catch (const boost::system::system_error& error) {

@@ -59,7 +59,7 @@ Task<Result<InitialMessage>> read_startup_message(ClientSocket& socket, const Tl
                            "received unencrypted data after SSL request");
     }
     CO_RETURN_IF_ERROR(co_await socket.flush());
-    CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, &pool));
+    CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, pool));
   }
 }
 

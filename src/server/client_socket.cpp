@@ -51,7 +51,7 @@ ClientSocket::ClientSocket(TcpSocket socket) : socket_(std::move(socket)) {
 
 ClientSocket::~ClientSocket() = default;
 
-Task<Status> ClientSocket::start_tls(const TlsIdentity& identity, HandshakePool* pool) {
+Task<Status> ClientSocket::start_tls(const TlsIdentity& identity, HandshakePool& pool) {
   tls_ = std::make_unique<TlsStream>(socket_, identity.get_certificate());
   handshake_descriptor_ = socket_.native_handle();
   const Status status = co_await tls_->perform_handshake(pool);

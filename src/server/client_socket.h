@@ -40,8 +40,7 @@ class ClientSocket {
     output_memory_.set_account(account);
   }
 
-  /// Computes the handshake in `pool`, or on this thread if that is null.
-  Task<Status> start_tls(const TlsIdentity& identity, HandshakePool* pool);
+  Task<Status> start_tls(const TlsIdentity& identity, HandshakePool& pool);
   bool has_tls() const { return tls_ != nullptr; }
   /// That of the certificate which this connection received. Empty without TLS.
   std::string get_channel_binding() const;

@@ -69,10 +69,11 @@ void HandshakePool::run_queued_steps() {
   ++idle_thread_count_;
 }
 
-void HandshakePool::publish_queue_size() const {
+void HandshakePool::publish_queue_size() {
   static auto& gauge =
       get_gauge("fenceline_queued_handshakes", "TLS handshakes that wait for a thread");
-  gauge.Set(static_cast<double>(queue_.get_size()));
+  const auto size = static_cast<double>(queue_.get_size());
+  gauge.Increment(size - std::exchange(published_queue_size_, size));
 }
 
 }  // namespace fenceline

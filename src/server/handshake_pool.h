@@ -26,11 +26,13 @@ class HandshakePool {
 
   void run_queued_steps();
   /// The caller holds `mutex_`.
-  void publish_queue_size() const;
+  void publish_queue_size();
 
   std::mutex mutex_;
   HandshakeQueue<std::shared_ptr<Step>> queue_;
   std::size_t idle_thread_count_;
+  /// The part of the gauge that belongs to this pool.
+  double published_queue_size_ = 0;
   /// Not the compute pool, where a login would wait behind bulk loads.
   EventLoop loop_;
 };

@@ -83,7 +83,7 @@ struct HttpService {
   }
 
   Task<Status> serve_request(ClientSocket& socket) const {
-    if (tls != nullptr) CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, nullptr));
+    if (tls != nullptr) CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, handshake_pool));
     http::request_parser<http::empty_body> parser;
     while (!parser.is_header_done()) {
       CO_RETURN_IF_ERROR(co_await socket.receive());
@@ -100,6 +100,7 @@ struct HttpService {
   /// The host of --http-listen, if that is on loopback.
   std::optional<std::string> loopback_host;
   StatusMonitorFinder find_monitor;
+  HandshakePool& handshake_pool;
 };
 
 Task<> serve_connection(std::shared_ptr<const HttpService> service, TcpSocket connection) {
@@ -111,14 +112,15 @@ Task<> serve_connection(std::shared_ptr<const HttpService> service, TcpSocket co
 }  // namespace
 
 Status start_http_listener(const Executor& executor, const ServerOptions& options,
-                           const TlsIdentity* tls, StatusMonitorFinder find_monitor) {
+                           const TlsIdentity* tls, HandshakePool& handshake_pool,
+                           StatusMonitorFinder find_monitor) {
   std::optional<std::string> loopback_host;
   if (is_loopback_address(options.http_address)) {
     tls = nullptr;
     loopback_host = options.http_address.host;
   }
-  const auto service = std::make_shared<const HttpService>(tls, options.http_password,
-                                                           loopback_host, std::move(find_monitor));
+  const auto service = std::make_shared<const HttpService>(
+      tls, options.http_password, loopback_host, std::move(find_monitor), handshake_pool);
   ASSIGN_OR_RETURN(const auto endpoint,
                    start_tcp_listener(
                        executor, options.http_address, [=] { return executor; },

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "server/client_socket.h"
+#include "server/handshake_pool.h"
 #include "server/server_options.h"
 #include "server/status_monitor.h"
 
@@ -12,8 +13,9 @@ namespace fenceline {
 using StatusMonitorFinder = std::function<const StatusMonitor*()>;
 
 /// Serves the status page, /status.json, /metrics, /health and /ready for as long as `executor`
-/// runs. `tls` may be null. `options` and `tls` must outlive the listener.
+/// runs. `tls` may be null. `options`, `tls` and `handshake_pool` must outlive the listener.
 [[nodiscard]] Status start_http_listener(const Executor& executor, const ServerOptions& options,
-                                         const TlsIdentity* tls, StatusMonitorFinder find_monitor);
+                                         const TlsIdentity* tls, HandshakePool& handshake_pool,
+                                         StatusMonitorFinder find_monitor);
 
 }  // namespace fenceline

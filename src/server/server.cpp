@@ -57,6 +57,7 @@ constexpr Duration kPlanSaveTimeout = 1s;
 constexpr Duration kLastReplyTimeout = 100ms;
 /// The threads among which a primary divides its followers.
 constexpr std::size_t kStreamThreadCount = 4;
+constexpr std::size_t kHttpHandshakeQueueSize = 1024;
 constexpr int kBackgroundNiceness = 10;
 
 sigset_t get_control_signals() {
@@ -222,6 +223,7 @@ class Server {
     }
     RETURN_IF_ERROR(sql_listener_.emplace(options_, tls_.get(), runtime_).listen());
     return start_http_listener(control_loop_.get_executor(), options_, tls_.get(),
+                               http_handshake_pool_,
                                [this] { return sql_listener_->is_ready() ? &*monitor_ : nullptr; });
   }
 
@@ -409,6 +411,10 @@ class Server {
   AdmissionController admission_{options_.replication.request_limit};
   std::unique_ptr<TlsIdentity> tls_;
   std::optional<SqlListener> sql_listener_;
+  /// Not that of the SQL listener, whose logins would then delay health checks.
+  HandshakePool http_handshake_pool_{
+      options_.tls_certificate_file.empty() ? 0 : options_.io_thread_count,
+      kHttpHandshakeQueueSize};
   std::unique_ptr<ObjectStore> store_;
   /// Null on a replica.
   ObjectWriter* writer_ = nullptr;

@@ -56,21 +56,17 @@ HandshakePhase TlsStream::get_handshake_phase() const {
   return has_signed ? HandshakePhase::kAfterSignature : HandshakePhase::kBeforeSignature;
 }
 
-Task<Status> TlsStream::perform_handshake(HandshakePool* pool) {
+Task<Status> TlsStream::perform_handshake(HandshakePool& pool) {
   int code = SSL_ERROR_WANT_READ;
   const auto compute = [&] { code = run_operation(SSL_accept); };
   while (code != SSL_ERROR_NONE) {
     CO_RETURN_IF_ERROR(co_await wait_for_socket(code));
-    if (pool == nullptr) {
-      compute();
-      continue;
-    }
     const HandshakePhase phase = get_handshake_phase();
     // A client may close directly behind its last handshake message and a cancel request.
     const auto is_connected = [phase, descriptor = socket_.native_handle()] {
       return phase == HandshakePhase::kAfterSignature || !has_peer_closed(descriptor);
     };
-    CO_RETURN_IF_ERROR(co_await pool->run_step(phase, is_connected, compute));
+    CO_RETURN_IF_ERROR(co_await pool.run_step(phase, is_connected, compute));
   }
   co_return Status();
 }

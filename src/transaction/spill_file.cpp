@@ -103,8 +103,12 @@ Result<std::vector<ColumnVector>> SpillFile::read_chunk(const SpilledChunk& chun
 
 Result<std::vector<ColumnVector>> SpillFile::take_chunk(const SpilledChunk& chunk) const {
   ASSIGN_OR_RETURN(std::vector<ColumnVector> columns, read_chunk(chunk));
-  file_.release_range(chunk.offset, round_to_pages(chunk.frame_size));
+  discard_chunk(chunk);
   return columns;
+}
+
+void SpillFile::discard_chunk(const SpilledChunk& chunk) const {
+  file_.release_range(chunk.offset, round_to_pages(chunk.frame_size));
 }
 
 }  // namespace fenceline

@@ -33,6 +33,8 @@ class SpillFile {
   Result<std::vector<ColumnVector>> read_chunk(const SpilledChunk& chunk) const;
   /// Like `read_chunk`, and frees the disk space.
   Result<std::vector<ColumnVector>> take_chunk(const SpilledChunk& chunk) const;
+  /// Frees the disk space.
+  void discard_chunk(const SpilledChunk& chunk) const;
 
  private:
   explicit SpillFile(const std::filesystem::path& path)

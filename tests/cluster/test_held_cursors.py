@@ -1,11 +1,14 @@
 """COMMIT evaluates the remaining rows of each new cursor WITH HOLD."""
 
 import contextlib
+import stat
+from pathlib import Path
 
 import psycopg
 import pytest
 from support.cluster import Cluster
 from support.statements import expect_error
+from support.waiting import wait_until
 
 LARGE_ROW_COUNT = 1_000_000
 
@@ -102,3 +105,25 @@ def test_rows_beyond_the_memory_budget_need_the_spill_directory(tmp_path):
                 writer.execute(f"CREATE TABLE held (id int); {declaration}")
             with expect_error("42P01"):
                 writer.execute("TABLE held")
+
+
+def test_cursors_of_a_session_share_one_file(cluster, client):
+    descriptors = Path(f"/proc/{cluster.get_process_id('candidate-1')}/fd")
+
+    def list_spill_files():
+        files = []
+        for link in descriptors.iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if (status := link.stat()).st_nlink == 0 and stat.S_ISREG(status.st_mode):
+                    files.append(status)
+        return files
+
+    wait_until(lambda: not list_spill_files())
+    for index in range(5):
+        client.execute(format_declaration(f"{index}, md5(g::text)", 50_000, f"c{index}"))
+    (full_file,) = list_spill_files()
+    client.execute("CLOSE c0; CLOSE c1; CLOSE c3; CLOSE c4")
+    assert list_spill_files()[0].st_blocks < full_file.st_blocks / 2
+    assert [row[0] for row in client.execute("FETCH ALL c2")] == [2] * 50_000
+    client.execute("CLOSE c2")
+    wait_until(lambda: not list_spill_files())

@@ -32,6 +32,13 @@ class HeldCursor final : public SessionPortal {
     memory_.set_account(session.memory);
   }
 
+  ~HeldCursor() override {
+    // Otherwise closing the file frees them.
+    if (file_.use_count() > 1) {
+      for (const SpilledBatch& spilled : spilled_batches_) file_->discard_chunk(spilled.chunk);
+    }
+  }
+
   const std::vector<ResultColumn>& get_result_columns() const override {
     return query_->get_result_columns();
   }
@@ -90,8 +97,10 @@ class HeldCursor final : public SessionPortal {
   }
 
   Status spill_batch(const RowBatch& batch) {
+    if (!file_) file_ = session_.cursor_file.lock();
     if (!file_) {
       ASSIGN_OR_RETURN(file_, SpillFile::create(session_.services.spill_directory));
+      session_.cursor_file = file_;
     }
     ASSIGN_OR_RETURN(const SpilledChunk chunk, file_->write_chunk(copy_rows(batch)));
     spilled_batches_.push_back({chunk, batch.row_count});
@@ -132,7 +141,7 @@ class HeldCursor final : public SessionPortal {
   std::deque<RowBatch> resident_batches_;
   std::deque<SpilledBatch> spilled_batches_;
   std::size_t resident_size_ = 0;
-  std::unique_ptr<SpillFile> file_;
+  std::shared_ptr<SpillFile> file_;
   MemoryReservation memory_{"the rows of a cursor"};
 };
 

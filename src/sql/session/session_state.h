@@ -15,6 +15,8 @@
 
 namespace fenceline {
 
+class SpillFile;
+
 /// What the statements of one session share.
 struct SessionState {
   SessionState(const SessionServices& session_services, SessionIdentity session_identity);
@@ -61,6 +63,8 @@ struct SessionState {
   std::vector<Notice> notices;
   /// See `Session::set_implicit_block`.
   bool is_implicit_block = false;
+  /// Shared by the cursors WITH HOLD, so that a session takes at most one file descriptor for them.
+  std::weak_ptr<SpillFile> cursor_file;
   /// After the members that its portals use until they are destroyed.
   SessionTransaction transaction;
 
