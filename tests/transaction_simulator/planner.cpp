@@ -2,6 +2,7 @@
 
 #include "catalog/catalog.h"
 #include "sql/engine/buffered_stream.h"
+#include "sql/engine/write/conflicting_rows.h"
 #include "sql/engine/write/row_locking.h"
 #include "sql/engine/write/row_modification.h"
 #include "sql/query/name_resolution.h"
@@ -77,11 +78,17 @@ class Plan final : public QueryPlan {
       const LockingQuery query = [&](auto) {
         return make_ready_task<Result<std::unique_ptr<RowStream>>>(std::move(source));
       };
-      // With a limit, a restart returns all rows of its snapshot, as the model does.
-      co_return co_await lock_selected_rows(*this, RowLockClause(), true, query, context);
+      // Without `is_row_local`, a restart returns all rows of its snapshot, as the model does.
+      co_return co_await lock_selected_rows(*this, LockingSource(), query, context);
     }
-    const ChangeSource description{kind_ >= StatementKind::kUpdate,
-                                   kind_ == StatementKind::kInsertIfAbsent};
+    const bool has_row_ids = kind_ >= StatementKind::kUpdate;
+    ChangeSource description{.has_row_ids = has_row_ids, .is_row_local = has_row_ids};
+    if (kind_ == StatementKind::kInsertIfAbsent) {
+      description.conflicting_rows = std::make_shared<ConflictingRows>();
+      const auto row = std::ranges::find(stored_rows, statement.key, &StoredRow::key);
+      if (row != stored_rows.end())
+        CO_RETURN_IF_ERROR(description.conflicting_rows->add_row(row->id));
+    }
     co_return co_await modify_rows(*this, description, *source, context);
   }
 
