@@ -47,6 +47,8 @@ MONTH_CONSUMERS = [
     f"SELECT m, {TOTAL}, row_number() OVER (), lag(m) OVER () FROM {{}}",
     f"SELECT m, nextval('numbers') * 10000000 + {TOTAL} FROM {{}}",
     f"INSERT INTO numbered (a, b) SELECT m, {TOTAL} FROM {{}} RETURNING *",
+    "INSERT INTO two_keys SELECT m % 3, m FROM {} ON CONFLICT DO NOTHING "
+    "RETURNING b, (SELECT sum(amount) FROM invoices WHERE month = b)",
     f"INSERT INTO one_key SELECT m % 3, {TOTAL} FROM {{}} ON CONFLICT DO NOTHING RETURNING *",
     f"INSERT INTO two_keys SELECT m % 3, {TOTAL} FROM {{}} ON CONFLICT DO NOTHING RETURNING *",
 ]

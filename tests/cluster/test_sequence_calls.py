@@ -1,7 +1,8 @@
 """A sequence value belongs to the row for which it was generated, on every path."""
 
 import pytest
-from support.statements import copy_in
+from support.compared_sessions import fetch_value
+from support.statements import copy_in, expect_error
 
 
 @pytest.fixture
@@ -37,3 +38,80 @@ def test_copy_evaluates_the_defaults_row_by_row(connections, id_type, default):
         copy_in(connection, "COPY invoices (total) FROM STDIN", "10\n20\n30\n")
         results.append(connection.execute("SELECT * FROM invoices ORDER BY id").fetchall())
     assert results[0] == results[1]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT nextval('numbers') FROM generate_series(1, 9000)",
+        "SELECT nextval('numbers') + 0 FROM generate_series(1, 9000) n ORDER BY -n",
+        "SELECT n FROM (SELECT nextval('numbers') n FROM generate_series(1, 9000)) t",
+    ],
+)
+@pytest.mark.parametrize("option", ["", "WITH HOLD"])
+def test_cursor_gives_the_session_only_the_values_of_fetched_rows(connections, query, option):
+    for connection in connections:
+        connection.execute("CREATE SEQUENCE numbers START 101; CREATE TABLE invoices (id serial)")
+        with connection.transaction():
+            connection.execute(f"DECLARE numbering CURSOR {option} FOR {query}")
+            for row_count in (1, 3, 5000, 1):
+                number = connection.execute(f"FETCH {row_count} FROM numbering").fetchall()[-1][0]
+                values = connection.execute("SELECT currval('numbers'), lastval()").fetchone()
+                assert values == (number, number)
+                row_id = fetch_value(connection, "INSERT INTO invoices DEFAULT VALUES RETURNING id")
+                assert fetch_value(connection, "SELECT lastval()") == row_id
+        assert fetch_value(connection, "SELECT currval('numbers')") == (9100 if option else number)
+
+
+def test_failed_query_keeps_its_sequence_values(connections):
+    for connection in connections:
+        connection.execute("CREATE SEQUENCE numbers")
+        with expect_error("22012"):
+            connection.execute("SELECT 1 / (nextval('numbers') - 1)")
+        assert fetch_value(connection, "SELECT currval('numbers')") == 1
+
+
+@pytest.mark.parametrize("ending", ["ROLLBACK", "ROLLBACK TO start; COMMIT", "COMMIT"])
+@pytest.mark.parametrize(
+    "migration",
+    [
+        "ALTER TABLE t ALTER id TYPE bigint;"
+        "SELECT setval(pg_get_serial_sequence('t', 'id'), 5e9::int8)",
+        "ALTER SEQUENCE t_id_seq MAXVALUE 999; SELECT setval('t_id_seq', 2), nextval('t_id_seq')",
+        "ALTER SEQUENCE t_id_seq CACHE 1 INCREMENT 5; SELECT setval('t_id_seq', 50, false)",
+        "ALTER SEQUENCE t_id_seq START 7; INSERT INTO t (n) SELECT setval('t_id_seq', 70)",
+        "ALTER SEQUENCE t_id_seq RENAME TO renamed; SELECT setval('renamed', 70)",
+    ],
+)
+def test_setval_after_alter_sequence_belongs_to_the_transaction(connections, migration, ending):
+    results = []
+    for connection in connections:
+        connection.execute(
+            """CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY, n int);
+            INSERT INTO t (n) SELECT generate_series(1, 10)"""
+        )
+        connection.execute(f"BEGIN; SAVEPOINT start; {migration}; INSERT INTO t (n) VALUES (0)")
+        connection.execute(ending)
+        connection.execute("INSERT INTO t (n) VALUES (0)")
+        results.append(connection.execute("SELECT * FROM t ORDER BY id, n").fetchall())
+    assert results[0] == results[1]
+
+
+def test_setval_ignores_the_failure_of_a_reservation(connections):
+    """nextval() starts a reservation beyond the maximum, which setval() then awaits."""
+    for connection in connections:
+        connection.execute("CREATE SEQUENCE tickets MAXVALUE 10")
+        for _ in range(20):
+            connection.execute("SELECT nextval('tickets'), setval('tickets', 1)")
+
+
+@pytest.mark.parametrize("call", ["nextval('numbers')", "setval('numbers', 1)"])
+def test_session_that_reads_the_past_cannot_change_a_sequence(start_cluster, call):
+    with start_cluster("--history-retention=168h", replicas=0).connect() as connection:
+        connection.execute("CREATE SEQUENCE numbers; SELECT setval('numbers', 10)")
+        lsn = fetch_value(connection, "SELECT fenceline_commit_lsn()")
+        connection.execute(f"SET fenceline.as_of = {lsn}")
+        with expect_error("25006"):
+            connection.execute(f"SELECT {call}")
+        connection.execute("RESET fenceline.as_of")
+        assert fetch_value(connection, "SELECT nextval('numbers')") == 11

@@ -15,6 +15,7 @@
 #include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/duckdb_errors.h"
 #include "sql/engine/duckdb_instance.h"
+#include "sql/engine/sequence_stream.h"
 #include "sql/engine/session_functions.h"
 #include "sql/engine/write/conflict_filter.h"
 #include "sql/engine/write/conflicting_rows.h"
@@ -285,7 +286,15 @@ Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start_query(
   CO_ASSIGN_OR_RETURN(DuckDbRequest request, co_await create_request(context, parameters));
   if (limit)
     request.sql = request.sql.substr(0, statement_.limit_position.value()) + std::to_string(*limit);
-  co_return std::make_unique<DuckDbStream>(duckdb_, std::move(request), context);
+  co_return create_stream(std::move(request), context);
+}
+
+std::unique_ptr<RowStream> GeneralPlan::create_stream(DuckDbRequest request,
+                                                      const StatementContext& context) const {
+  auto state = request.state;
+  return apply_sequence_effects(
+      std::make_unique<DuckDbStream>(duckdb_, std::move(request), context), std::move(state),
+      statement_.sequences, kind_ == QueryKind::kSelect && !statement_.row_lock);
 }
 
 Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start(const StatementContext& context,
@@ -300,8 +309,7 @@ Task<Result<std::unique_ptr<RowStream>>> GeneralPlan::start(const StatementConte
   CO_ASSIGN_OR_RETURN(DuckDbRequest request, co_await create_request(context, parameters));
   const ChangeSource description{statement_.has_row_ids, statement_.is_row_local,
                                  request.state->conflicting_rows};
-  std::unique_ptr<RowStream> stream =
-      std::make_unique<DuckDbStream>(duckdb_, std::move(request), context);
+  std::unique_ptr<RowStream> stream = create_stream(std::move(request), context);
   if (kind_ == QueryKind::kSelect) co_return stream;
   if (kind_ == QueryKind::kExplain) co_return co_await format_explanation(*stream);
   if (statement_.skips_conflicts) {

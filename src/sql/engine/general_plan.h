@@ -55,6 +55,8 @@ class GeneralPlan final : public QueryPlan {
  private:
   Task<Result<DuckDbRequest>> create_request(const StatementContext& context,
                                              std::span<const Value> parameters) const;
+  std::unique_ptr<RowStream> create_stream(DuckDbRequest request,
+                                           const StatementContext& context) const;
   /// See `LockingQuery`.
   Task<Result<std::unique_ptr<RowStream>>> start_query(const StatementContext& context,
                                                        std::span<const Value> parameters,

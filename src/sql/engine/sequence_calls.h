@@ -6,6 +6,8 @@
 
 #include "common/identifiers.h"
 #include "common/result.h"
+#include "sql/engine/replaced_counters.h"
+#include "sql/engine/sequence_values.h"
 
 namespace fenceline {
 
@@ -17,6 +19,9 @@ class SequenceCalls {
   /// once `sequence` has been read, and one call has written it for several rows.
   [[nodiscard]] Status record_write(TableId sequence, std::int64_t call_index);
   [[nodiscard]] Status record_read(TableId sequence);
+
+  SequenceValues values;
+  ReplacedCounters counters;
 
  private:
   struct Uses {

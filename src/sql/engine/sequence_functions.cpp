@@ -28,14 +28,24 @@ AccessedSequence get_sequence(Call call, std::uint8_t accepted_privileges) {
         get_or_throw(access_sequence(call.context, id, name.name, relation->definition.get()));
   }
   get_or_throw(sequence->check_any_privilege(accepted_privileges));
+  call.sequence_calls->counters.apply_replacement(*sequence);
   return *std::move(sequence);
 }
 
 /// Blocks the query thread, which its pool replaces. The write needs none.
-void wait_for_write(Call call, const SequenceAllocator::PendingWrite& write) {
+Status wait_for_write(Call call, const SequenceAllocator::PendingWrite& write) {
   const LifoThreadPool::BlockingScope scope;
-  get_or_throw(
-      get_or_throw(run_to_completion(wait_interruptibly(write, *call.context.interruption))));
+  return get_or_throw(run_to_completion(wait_interruptibly(write, *call.context.interruption)));
+}
+
+void record_value(Call call, TableId sequence, std::int64_t value, bool is_generated) {
+  call.sequence_calls->values.record_value(*call.context.sequences, call.get_integer(1), sequence,
+                                           value, is_generated);
+}
+
+std::optional<std::int64_t> find_value(Call call, TableId sequence) {
+  get_or_throw(call.sequence_calls->record_read(sequence));
+  return call.sequence_calls->values.find_value(*call.context.sequences, sequence);
 }
 
 Value generate_value(Call call) {
@@ -45,15 +55,15 @@ Value generate_value(Call call) {
   while (true) {
     const auto result = allocator.take_value(sequence);
     if (const auto* value = std::get_if<std::int64_t>(&result)) {
-      call.context.sequences->record_value(sequence.id, *value, true);
+      record_value(call, sequence.id, *value, true);
       return *value;
     }
-    wait_for_write(call, std::get<SequenceAllocator::PendingWrite>(result));
+    get_or_throw(wait_for_write(call, std::get<SequenceAllocator::PendingWrite>(result)));
   }
 }
 
 Value set_value(Call call) {
-  const AccessedSequence sequence = get_sequence(call, kUpdatePrivilege);
+  AccessedSequence sequence = get_sequence(call, kUpdatePrivilege);
   SequenceAllocator& allocator = *get_or_throw(get_allocator(call.context, "setval"));
   get_or_throw(call.sequence_calls->record_write(sequence.id, call.get_integer(1)));
   const SequencePosition position{call.get_integer(2),
@@ -64,27 +74,30 @@ Value set_value(Call call) {
                 "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", position.value,
                 sequence.name, definition.minimum, definition.maximum);
   }
+  call.sequence_calls->counters.replace_counter(sequence, position.value);
   while (true) {
     const auto [write, stores_position] = allocator.set_position(sequence, position);
-    wait_for_write(call, write);
-    if (stores_position) break;
+    const Status status = wait_for_write(call, write);
+    // The error of an earlier write, such as a reservation beyond the maximum, is not that of this
+    // one.
+    if (!stores_position) continue;
+    get_or_throw(status);
+    break;
   }
-  if (position.is_called) call.context.sequences->record_value(sequence.id, position.value, false);
+  if (position.is_called) record_value(call, sequence.id, position.value, false);
   return position.value;
 }
 
 Value get_current_value(Call call) {
   const AccessedSequence sequence = get_sequence(call, kUsagePrivilege | kSelectPrivilege);
-  get_or_throw(call.sequence_calls->record_read(sequence.id));
-  if (const auto value = call.context.sequences->find_value(sequence.id)) return *value;
+  if (const auto value = find_value(call, sequence.id)) return *value;
   throw_error(ErrorCode::kObjectNotInPrerequisiteState,
               "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
 }
 
 Value get_last_value(Call call) {
-  const TableId sequence = call.context.sequences->get_last_sequence();
-  get_or_throw(call.sequence_calls->record_read(sequence));
-  if (const auto value = call.context.sequences->find_value(sequence)) return *value;
+  const TableId sequence = call.sequence_calls->values.get_last_sequence(*call.context.sequences);
+  if (const auto value = find_value(call, sequence)) return *value;
   throw_error(ErrorCode::kObjectNotInPrerequisiteState,
               "lastval is not yet defined in this session");
 }

@@ -56,6 +56,9 @@ class RowStream {
   virtual Task<Result<std::optional<RowBatch>>> fetch_batch() = 0;
   /// Returns false, or else assigns the result of `fetch_batch` to `rows` without a coroutine.
   virtual bool try_fetch_batch(std::optional<RowBatch>& /*rows*/) { return false; }
+  /// Reports that the client has received `row_count` further rows. The end of the stream implies
+  /// that for all rows.
+  virtual void confirm_rows(std::size_t /*row_count*/) {}
 
   /// The number of rows inserted, updated or deleted. Valid after the first `fetch_batch`.
   virtual std::uint64_t get_affected_row_count() const = 0;

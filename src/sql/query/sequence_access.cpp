@@ -58,7 +58,9 @@ void SessionSequences::discard_run() {
 Result<SequenceAllocator*> get_allocator(const StatementContext& context,
                                          std::string_view function) {
   SequenceAllocator* allocator = context.sequences->find_allocator();
-  if (allocator != nullptr && !context.settings->is_transaction_read_only()) return allocator;
+  const SessionSettings& settings = *context.settings;
+  if (allocator != nullptr && !settings.is_transaction_read_only() && !settings.as_of)
+    return allocator;
   return make_error(ErrorCode::kReadOnlyTransaction,
                     "cannot execute {}() in a read-only transaction", function);
 }

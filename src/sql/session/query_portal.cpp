@@ -100,7 +100,9 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
   }
   if (!pending_rows_) end_execution();
   CO_RETURN_IF_ERROR(pending_memory_.resize(get_retained_size()));
-  co_return take_rows(pending_rows_, max_row_count);
+  std::optional<RowBatch> rows = take_rows(pending_rows_, max_row_count);
+  if (rows && stream_) stream_->confirm_rows(rows->row_count);
+  co_return rows;
 }
 
 bool QueryPortal::try_finish() {

@@ -44,6 +44,8 @@ BoundList bind_json_members(std::span<const Expression> members, Scope& scope);
 
 /// Binds nextval(), currval() or setval().
 Bound bind_sequence_call(const Expression& call, Scope& scope);
+/// Sets `SequenceReference::runs_for_each_row` for the calls within the rows of `query`.
+void mark_row_calls(const BoundQuery& query, BoundStatement& statement);
 
 // aggregate_binding.cpp
 /// Returns null unless `call` names an aggregate or a window function.

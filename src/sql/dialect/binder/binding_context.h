@@ -58,6 +58,8 @@ struct SequenceReference {
   std::string name;
   /// The default of an identity column needs no privilege.
   bool is_identity = false;
+  /// Whether the call runs exactly once for each row of the result, in their order.
+  bool runs_for_each_row = false;
 };
 
 /// One overload of a scalar function.

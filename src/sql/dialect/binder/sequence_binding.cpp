@@ -39,4 +39,30 @@ Bound bind_sequence_call(const Expression& call, Scope& scope) {
   return call_function(binder, call.text, std::move(arguments));
 }
 
+void mark_row_calls(const BoundQuery& query, BoundStatement& statement) {
+  if (query.form != QueryForm::kSelect || query.is_distinct || query.offset != nullptr) return;
+  const auto mark_calls = [&](this const auto& self, Bound node) -> void {
+    if (node->kind == BoundKind::kCall && (node->name == "nextval" || node->name == "setval"))
+      statement.sequences.at(std::get<std::int64_t>(*node->arguments[1]->value)).runs_for_each_row =
+          true;
+    // Other kinds can skip or repeat an argument.
+    if (node->kind == BoundKind::kCall || node->kind == BoundKind::kGenericCall ||
+        node->kind == BoundKind::kCast || node->kind == BoundKind::kLet)
+      std::ranges::for_each(node->arguments, self);
+  };
+  for (std::size_t index = 0; index < query.column_count; ++index) {
+    if (!std::ranges::contains(query.order_by, index, &OutputOrder::index))
+      mark_calls(query.outputs[index].expression);
+  }
+  const bool keeps_rows =
+      query.from.size() == 1 && query.where == nullptr && !query.is_grouped &&
+      query.order_by.empty() && std::ranges::none_of(query.outputs, [](const BoundOutput& output) {
+        return output.expression->flags.has_window_call || output.expression->flags.has_unnest;
+      });
+  if (!keeps_rows) return;
+  const BoundFrom& item = *query.from[0];
+  const BoundQuery* input = item.common_table != nullptr ? item.common_table->query : item.subquery;
+  if (input != nullptr) mark_row_calls(*input, statement);
+}
+
 }  // namespace fenceline::dialect

@@ -113,6 +113,7 @@ void bind_text(std::string_view sql, const BindingContext& context, BoundStateme
     if (syntax.locked_tables)
       resolve_locked_table(syntax.query, *syntax.locked_tables, syntax.row_lock, binder);
     if (bound.query->column_count == 0) throw_unsupported("a result without columns");
+    if (!bound.sequences.empty()) mark_row_calls(*bound.query, bound);
   }
   check_result_types(bound);
   if (bound.explain_mode == ExplainMode::kAnalyze && bound.kind != RelationUse::kSelect)

@@ -97,8 +97,19 @@ class ChangePrinter {
   void print_insert() {
     const BoundFrom& item = *change_.from[0];
     PrintedSource& source = printer_.sources[item.source];
-    source = make_source(print_query(*item.subquery, printer_), printer_);
+    const bool is_order_used = change_.on_conflict || !change_.returning.empty() ||
+                               std::ranges::any_of(change_.actions[0].new_row, [](Bound value) {
+                                 return value->flags.is_volatile;
+                               });
+    source = make_source(print_query(*item.subquery, printer_,
+                                     is_order_used ? QueryUse::kRows : QueryUse::kUnorderedRows),
+                         printer_);
     source_sql_ = std::move(source.sql);
+    // The join that implements a subquery reorders the rows.
+    if (std::ranges::any_of(change_.returning, [](const BoundOutput& output) {
+          return output.expression->flags.has_subquery;
+        }))
+      row_number_ = {{"row_number() OVER ()", kBigintType}};
     new_row_ = print_new_row(change_.actions[0]);
     source.columns.clear();
   }
