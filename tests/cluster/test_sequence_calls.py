@@ -53,7 +53,7 @@ def test_cursor_gives_the_session_only_the_values_of_fetched_rows(connections, q
     for connection in connections:
         connection.execute("CREATE SEQUENCE numbers START 101; CREATE TABLE invoices (id serial)")
         with connection.transaction():
-            connection.execute(f"DECLARE numbering CURSOR {option} FOR {query}")
+            connection.execute(f"DECLARE numbering NO SCROLL CURSOR {option} FOR {query}")
             for row_count in (1, 3, 5000, 1):
                 number = connection.execute(f"FETCH {row_count} FROM numbering").fetchall()[-1][0]
                 values = connection.execute("SELECT currval('numbers'), lastval()").fetchone()
