@@ -57,11 +57,11 @@ class IntervalParser {
   bool parse_text() {
     if (absl::ConsumePrefix(&rest_, "p")) return parse_iso_duration();
     absl::ConsumePrefix(&rest_, "@");
-    const bool is_ago = absl::ConsumeSuffix(&rest_, "ago");
+    is_ago_ = absl::ConsumeSuffix(&rest_, "ago");
     for (skip_spaces(); !rest_.empty(); skip_spaces()) {
       if (!parse_term()) return false;
     }
-    if (is_ago)
+    if (is_ago_)
       std::tie(months_, days_, microseconds_) = std::tuple(-months_, -days_, -microseconds_);
     return used_units_ != 0;
   }
@@ -160,7 +160,7 @@ class IntervalParser {
     if (absl::ConsumePrefix(&rest_, ":")) return parse_clock_time(*quantity);
     if (absl::ConsumePrefix(&rest_, "-")) {
       const std::optional<Quantity> months = consume_quantity(quantity->is_negative);
-      if (!months) return false;
+      if (!months || months->fraction != 0 || quantity->fraction != 0) return false;
       is_field_out_of_range_ |= months->whole > 11 || months->whole < -11;
       return add_quantity(*quantity, "y") && add_quantity(*months, "mon");
     }
@@ -169,7 +169,7 @@ class IntervalParser {
     absl::ConsumePrefix(&rest_, ",");
     if (!unit.empty()) return add_quantity(*quantity, unit);
     // A number without a unit is seconds at the end, and days before a clock time.
-    if (rest_.empty()) return add_quantity(*quantity, "s");
+    if (rest_.empty()) return !is_ago_ && add_quantity(*quantity, "s");
     return rest_.substr(0, rest_.find(' ')).contains(':') && add_quantity(*quantity, "d");
   }
 
@@ -194,6 +194,7 @@ class IntervalParser {
   Int128 days_ = 0;
   Int128 microseconds_ = 0;
   unsigned used_units_ = 0;
+  bool is_ago_ = false;
   bool is_field_out_of_range_ = false;
 };
 

@@ -8,6 +8,7 @@
 #include "catalog/index_progress.h"
 #include "catalog/partition_names.h"
 #include "common/concurrency.h"
+#include "common/time_slice.h"
 #include "common/utf8.h"
 #include "transaction/content_disposal.h"
 #include "transaction/content_validation.h"
@@ -18,6 +19,7 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentPartitions = 8;
+constexpr std::size_t kMaxIndexCount = 1000;
 /// Rewriting a block repeats the value in memory for each of its rows.
 constexpr std::size_t kMaxInitialValueSize = 1024;
 
@@ -154,6 +156,8 @@ Status TableEditor::rename_column(std::string_view name, std::string new_name) {
 Task<Result<std::string>> TableEditor::reserve_name(std::string name, std::string columns,
                                                     std::string label) {
   for (int attempt = 0;; ++attempt) {
+    if (is_time_slice_over()) co_await yield_time_slice();
+    CO_RETURN_IF_ERROR(transaction_.check_interrupts());
     QualifiedName candidate{entry_.name.schema, name};
     if (name.empty()) candidate.name = make_object_name(entry_.name.name, columns, label, attempt);
     CO_ASSIGN_OR_RETURN(const bool is_unused, co_await transaction_.lock_unused_name(candidate));
@@ -187,6 +191,11 @@ Status TableEditor::set_partitioning(PartitionMethod method, std::string_view co
 Task<Result<std::string>> TableEditor::define_index(std::string name,
                                                     std::vector<std::string> column_names,
                                                     IndexKind kind) {
+  if (definition_.indexes.size() >= kMaxIndexCount) {
+    co_return make_error(ErrorCode::kProgramLimitExceeded,
+                         "tables can have at most {} indexes and UNIQUE constraints",
+                         kMaxIndexCount);
+  }
   IndexDefinition index{.kind = kind};
   CO_ASSIGN_OR_RETURN(index.columns, find_columns(column_names));
   if (index.is_unique()) CO_RETURN_IF_ERROR(check_partition_column(index.columns));
@@ -203,6 +212,8 @@ Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> c
   if (const IndexDefinition& added = definition_.indexes.back(); added.is_unique()) {
     const auto table = std::make_shared<const TableVersion>(make_version());
     for (std::size_t index = 0; index < partitions_.size(); ++index) {
+      if (is_time_slice_over()) co_await yield_time_slice();
+      CO_RETURN_IF_ERROR(transaction_.check_interrupts());
       CO_RETURN_IF_ERROR(add_table_subject(co_await check_unique_partition(
           transaction_.get_writer_services(), table, added, index)));
     }

@@ -1,3 +1,4 @@
+#include <absl/functional/overload.h>
 #include <absl/strings/match.h>
 
 #include <algorithm>
@@ -6,8 +7,10 @@
 #include "schema/key_encoding.h"
 #include "sql/ddl/ddl_execution.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/ddl/staged_identities.h"
 #include "sql/ddl/type_uses.h"
 #include "sql/query/authorization.h"
+#include "sql/query/lexer.h"
 #include "sql/query/privileges.h"
 #include "sql/query/user_types.h"
 
@@ -114,11 +117,13 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   CO_ASSIGN_OR_RETURN(const auto other_table,
                       co_await environment.lock_owned_table(action.other_table));
   TableEditor other_editor = environment.make_editor(*other_table);
+  CO_RETURN_IF_ERROR(co_await check_unused_identities(environment, other_editor));
   CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, other_editor));
   other_editor.finish();
   co_return Status();
 }
 
+/// The constraints of the column are steps of their own.
 Task<Status> apply_action(Environment& environment, TableEditor& editor, const AddColumn& action) {
   CO_ASSIGN_OR_RETURN(ColumnDefinition column, co_await make_column(environment, action.column));
   const bool is_new = !editor.get_definition().find_column_index(column.name);
@@ -145,8 +150,6 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const A
     const AddIdentity sequence{action.column.name, action.column.sequences[0]};
     CO_RETURN_IF_ERROR(co_await ddl::apply_action(environment, editor, sequence));
   }
-  for (const Constraint& constraint : action.column.constraints)
-    CO_RETURN_IF_ERROR(co_await ddl::apply_action(environment, editor, constraint));
   co_return Status();
 }
 
@@ -174,6 +177,8 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
 enum class Pass : std::uint8_t {
   kDrop,
   kSetType,
+  /// The drop of a column that USING reads.
+  kDropAfterSetType,
   kAddColumn,
   kAddConstraint,
   kAddForeignKey,
@@ -185,6 +190,13 @@ template <typename... Actions>
 bool holds_any(const AlterAction& action) {
   return (std::holds_alternative<Actions>(action) || ...);
 }
+
+struct Step {
+  AlterAction action;
+  /// The action of the statement that it stems from.
+  const AlterAction* origin = nullptr;
+  Pass pass = Pass::kFixed;
+};
 
 Pass get_pass(const AlterAction* action) {
   if (const auto* column_default = std::get_if<SetColumnDefault>(action))
@@ -202,17 +214,56 @@ Pass get_pass(const AlterAction* action) {
              : Pass::kFixed;
 }
 
-/// Returns `actions` in the order of their passes. None moves across one of kFixed, such as an
-/// exchange, which depends on the columns.
-std::vector<const AlterAction*> sort_actions(std::span<const AlterAction> actions) {
-  std::vector<const AlterAction*> sorted;
-  for (const AlterAction& action : actions) sorted.push_back(&action);
-  const auto can_reorder = [](const AlterAction* left, const AlterAction* right) {
-    return get_pass(left) != Pass::kFixed && get_pass(right) != Pass::kFixed;
+/// Returns the identifiers in the USING clauses of `actions`, except the columns that they change.
+std::set<std::string> list_using_names(std::span<const AlterAction> actions) {
+  std::set<std::string> names;
+  std::vector<std::string> changed_names;
+  for (const AlterAction& action : actions) {
+    const auto* change = std::get_if<SetColumnType>(&action);
+    if (change == nullptr) continue;
+    changed_names.push_back(change->name);
+    for (const Token& token : read_tokens(change->expression).value_or(std::vector<Token>())) {
+      if (token.kind == TokenKind::kWord || token.kind == TokenKind::kQuotedIdentifier)
+        names.insert(decode_identifier(token));
+    }
+  }
+  for (const std::string& name : changed_names) names.erase(name);
+  return names;
+}
+
+/// Returns `actions`, and the constraints of their new columns, in the order of their passes. None
+/// moves across one of kFixed, such as an exchange, which depends on the columns.
+std::vector<Step> sort_actions(std::span<const AlterAction> actions) {
+  std::vector<Step> steps;
+  for (const AlterAction& action : actions) {
+    steps.push_back({action, &action});
+    if (const auto* addition = std::get_if<AddColumn>(&action)) {
+      for (const Constraint& constraint : addition->column.constraints)
+        steps.push_back({constraint, &action});
+    }
+  }
+  const std::set<std::string> using_names = list_using_names(actions);
+  for (Step& step : steps) {
+    const auto* drop = std::get_if<DropColumn>(&step.action);
+    step.pass =
+        drop && using_names.contains(drop->name) ? Pass::kDropAfterSetType : get_pass(&step.action);
+  }
+  const auto can_reorder = [](const Step& left, const Step& right) {
+    return left.pass != Pass::kFixed && right.pass != Pass::kFixed;
   };
-  for (const auto group : sorted | std::views::chunk_by(can_reorder))
-    std::ranges::stable_sort(group, {}, get_pass);
-  return sorted;
+  for (const auto group : steps | std::views::chunk_by(can_reorder))
+    std::ranges::stable_sort(group, {}, &Step::pass);
+  return steps;
+}
+
+std::unexpected<Error> make_only_error(const AlterAction& action, const TableEditor& editor) {
+  // PostgreSQL accepts the first two drops, and its partitions keep the constraint.
+  return make_error(
+      holds_any<DropNotNull, DropConstraint, DropExpression>(action)
+          ? ErrorCode::kFeatureNotSupported
+          : ErrorCode::kInvalidTableDefinition,
+      "cannot change a column or a constraint of table \"{}\" without its partitions; omit ONLY",
+      editor.get_name().name);
 }
 
 /// Checks that `action` of ALTER TABLE ONLY has left the table with the columns of its partitions.
@@ -227,12 +278,31 @@ Status check_partition_columns(const AlterAction& action, const TableEditor& edi
   if (std::ranges::equal(table.columns, partition.columns, is_same) &&
       table.checks == partition.checks)
     return {};
-  // PostgreSQL accepts these drops, and its partitions keep the constraint.
-  return make_error(
-      holds_any<DropNotNull, DropConstraint>(action) ? ErrorCode::kFeatureNotSupported
-                                                     : ErrorCode::kInvalidTableDefinition,
-      "cannot change a column or a constraint of table \"{}\" without its partitions; omit ONLY",
-      editor.get_name().name);
+  return make_only_error(action, editor);
+}
+
+/// `steps` has one element, unless all change types.
+Task<Status> apply_steps(Environment& environment, TableEditor& editor, std::span<const Step> steps,
+                         bool has_only_keyword) {
+  const AlterAction& action = steps[0].action;
+  std::optional<TableDefinition> partition;
+  if (has_only_keyword && editor.get_definition().partition_method != PartitionMethod::kNone) {
+    if (editor.get_partitions().size() > 0) partition = editor.get_definition();
+    if (holds_any<AddIdentity, AlterIdentity, DropIdentity>(action) ||
+        (partition && holds_any<SetColumnType, DropExpression, AlterConstraint>(action)))
+      co_return make_only_error(action, editor);
+  }
+  std::vector<SetColumnType> type_changes;
+  const auto start_action =
+      absl::Overload{[&](const SetColumnType&) {
+                       for (const Step& step : steps)
+                         type_changes.push_back(std::get<SetColumnType>(step.action));
+                       return change_column_types(environment, editor, type_changes);
+                     },
+                     [&](const auto& other) { return apply_action(environment, editor, other); }};
+  CO_RETURN_IF_ERROR(co_await std::visit(start_action, action));
+  if (!partition) co_return Status();
+  co_return check_partition_columns(action, editor, *partition);
 }
 
 }  // namespace
@@ -286,8 +356,10 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
   CO_ASSIGN_OR_RETURN(const auto parent,
                       co_await lock_parent_table(environment.context, statement.name, kOwnership));
   if (parent) {
-    for (const AlterAction& action : statement.actions)
+    for (const AlterAction& action : statement.actions) {
+      CO_RETURN_IF_ERROR(co_await environment.begin_step());
       CO_RETURN_IF_ERROR(co_await check_repeated_action(environment, *parent, action));
+    }
     co_return Status();
   }
   const bool applies_to_sequence =
@@ -305,19 +377,21 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
                                             statement.name, kinds, statement.if_exists));
   if (!table) co_return Status();
   TableEditor editor = environment.make_editor(*table);
-  const auto start_action = [&](const auto& action) {
-    return apply_action(environment, editor, action);
+  const std::vector<Step> steps = sort_actions(statement.actions);
+  const auto are_type_changes = [](const Step& left, const Step& right) {
+    return holds_any<SetColumnType>(left.action) && holds_any<SetColumnType>(right.action);
   };
-  for (const AlterAction* action : sort_actions(statement.actions)) {
-    CO_RETURN_IF_ERROR(environment.context.check_interrupts());
-    std::optional<TableDefinition> partition;
-    if (statement.has_only_keyword &&
-        editor.get_definition().partition_method != PartitionMethod::kNone &&
-        editor.get_partitions().size() > 0) {
-      partition = editor.get_definition();
+  std::set<const AlterAction*> skipped_additions;
+  for (const auto group : steps | std::views::chunk_by(are_type_changes)) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
+    const Step& step = group.front();
+    if (skipped_additions.contains(step.origin)) continue;
+    if (const auto* addition = std::get_if<AddColumn>(&step.action);
+        addition && editor.get_definition().find_column_index(addition->column.name)) {
+      skipped_additions.insert(step.origin);
     }
-    CO_RETURN_IF_ERROR(co_await std::visit(start_action, *action));
-    if (partition) CO_RETURN_IF_ERROR(check_partition_columns(*action, editor, *partition));
+    CO_RETURN_IF_ERROR(
+        co_await apply_steps(environment, editor, group, statement.has_only_keyword));
   }
   editor.finish();
   co_return Status();

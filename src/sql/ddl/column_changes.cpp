@@ -1,8 +1,10 @@
 // The actions that change the type of a column, or compute its values.
 
+#include "sql/ddl/expression_locks.h"
 #include "sql/ddl/type_uses.h"
 #include "sql/dialect/binder/type_rules.h"
 #include "sql/dialect/check_constraints.h"
+#include "sql/dialect/explicit_casts.h"
 #include "sql/dialect/stored_expression.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/user_types.h"
@@ -36,7 +38,7 @@ struct ColumnComputation {
   const Environment& environment;
   std::string table_name;
   std::shared_ptr<const TableDefinition> source;
-  /// Has only the CHECK constraints that the new values must satisfy.
+  /// Has no CHECK constraints, so the new values must satisfy only their domain.
   std::shared_ptr<const TableDefinition> target;
   std::size_t index = 0;
   std::string expression;
@@ -69,9 +71,7 @@ Task<Status> recompute_column(const Environment& environment, TableEditor& edito
   const auto target = std::make_shared<TableDefinition>(*source);
   const std::size_t index = source->get_column_index(column.id);
   target->columns[index] = column;
-  std::erase_if(target->checks, [&](const CheckDefinition& check) {
-    return !check.is_validated || !std::ranges::contains(check.columns, column.id);
-  });
+  target->checks.clear();
   const ColumnComputation computation{environment, editor.get_name().name, source, target,
                                       index,       std::move(expression)};
   const TableEditor::RowConversion convert_rows =
@@ -124,10 +124,7 @@ Task<Status> convert_default(Environment& environment, const ColumnDefinition& f
   if (syntax.kind == dialect::ExpressionKind::kString &&
       type != dialect::get_base_type(column.type) &&
       !(is_text_type(type.id) && dialect::converts_through_text(type, column.type))) {
-    expression += "::" +
-                  (type.enum_type ? quote_qualified_name(type.enum_type->name)
-                                  : std::string(describe_type(type.id).internal_name)) +
-                  (type.is_array ? "[]" : "");
+    expression += "::" + format_stored_type(type);
   }
   CO_ASSIGN_OR_RETURN(std::tie(column.default_expression, std::ignore),
                       co_await evaluate_default(environment, expression, column.type));
@@ -135,17 +132,16 @@ Task<Status> convert_default(Environment& environment, const ColumnDefinition& f
   co_return Status();
 }
 
-}  // namespace
-
-Task<Status> apply_action(Environment& environment, TableEditor& editor,
-                          const SetColumnType& action) {
+/// The table has no CHECK constraint on the column. Returns whether such a constraint could now
+/// have another result for a row.
+Task<Result<bool>> change_column_type(Environment& environment, TableEditor& editor,
+                                      const SetColumnType& action) {
   CO_ASSIGN_OR_RETURN(ColumnDefinition* const former, editor.find_column(action.name));
   CO_ASSIGN_OR_RETURN(const ColumnDefinition declared,
                       co_await lock_column_type(environment, action.type));
   const TableDefinition& table = editor.get_definition();
   const std::string& table_name = editor.get_name().name;
-  TableDefinition changed = table;
-  ColumnDefinition& column = changed.columns[table.get_column_index(former->id)];
+  ColumnDefinition column = *former;
   column.type = declared.type;
   column.domain = declared.domain;
   CO_RETURN_IF_ERROR(check_type_change(table, column));
@@ -173,25 +169,50 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
         column.name);
   environment.retyped_columns.insert(column.id);
   CO_RETURN_IF_ERROR(co_await convert_default(environment, *former, column));
-  for (const CheckDefinition& check : table.checks) {
-    const std::string condition = format_check(table, check);
-    if (std::ranges::contains(check.columns, column.id))
-      CO_RETURN_IF_ERROR(
-          co_await define_check(environment.context, table_name, changed, condition));
-  }
   const bool keeps_values = value.is_column && is_stored_alike(former->type, value.type) &&
                             value.stored.columns == std::vector{column.id} &&
                             is_stored_alike(former->type, column.type) &&
                             (column.domain == nullptr || column.domain == former->domain);
-  if (!keeps_values)
-    co_return co_await recompute_column(environment, editor, column,
-                                        format_check(table, value.stored));
+  if (!keeps_values) {
+    CO_RETURN_IF_ERROR(
+        co_await recompute_column(environment, editor, column, format_check(table, value.stored)));
+    co_return true;
+  }
   // An operator such as << gives another result for a wider integer.
-  const bool changes_operators = dialect::is_integer(column.type) && column.type != former->type;
+  const bool changes_operators = is_integer_type(column.type.id) && column.type != former->type;
   *former = column;
-  for (const CheckDefinition& check : changed.checks) {
-    if (changes_operators && check.is_validated && std::ranges::contains(check.columns, column.id))
+  co_return changes_operators;
+}
+
+}  // namespace
+
+Task<Status> change_column_types(Environment& environment, TableEditor& editor,
+                                 std::span<const SetColumnType> actions) {
+  const TableDefinition former = editor.get_definition();
+  std::vector<CheckDefinition>& checks = editor.edit_definition().checks;
+  std::set<ColumnId> changed_columns;
+  std::set<ColumnId> unproven_columns;
+  for (const SetColumnType& action : actions) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
+    CO_ASSIGN_OR_RETURN(const ColumnDefinition* const column, editor.find_column(action.name));
+    const ColumnId id = column->id;
+    changed_columns.insert(id);
+    std::erase_if(checks,
+                  [&](const auto& check) { return std::ranges::contains(check.columns, id); });
+    CO_ASSIGN_OR_RETURN(const bool needs_validation,
+                        co_await change_column_type(environment, editor, action));
+    if (needs_validation) unproven_columns.insert(id);
+  }
+  for (CheckDefinition check : former.checks) {
+    const auto reads_any = [&](const std::set<ColumnId>& ids) {
+      return std::ranges::any_of(check.columns, [&](ColumnId id) { return ids.contains(id); });
+    };
+    if (!reads_any(changed_columns)) continue;
+    CO_ASSIGN_OR_RETURN(check, co_await convert_check(environment.context, editor.get_name().name,
+                                                      former, editor.get_definition(), check));
+    if (check.is_validated && reads_any(unproven_columns))
       CO_RETURN_IF_ERROR(co_await validate_rows(environment, editor, check));
+    checks.insert(std::ranges::upper_bound(checks, check.name, {}, &CheckDefinition::name), check);
   }
   co_return Status();
 }
@@ -201,9 +222,13 @@ Task<Status> set_generation(Environment& environment, TableEditor& editor,
   CO_ASSIGN_OR_RETURN(const ColumnDefinition* const current, editor.find_column(column_name));
   ColumnDefinition column = *current;
   const TableDefinition& table = editor.get_definition();
-  CO_ASSIGN_OR_RETURN(const ColumnExpression value,
-                      co_await define_column_expression(environment.context, editor.get_name().name,
-                                                        table, expression));
+  ColumnExpression value;
+  for (bool was_locked = false; !was_locked;) {
+    CO_ASSIGN_OR_RETURN(value, co_await define_column_expression(
+                                   environment.context, editor.get_name().name, table, expression));
+    CO_ASSIGN_OR_RETURN(was_locked,
+                        co_await lock_named_objects(environment.context, value.stored.expression));
+  }
   const auto is_chained = [&](const ColumnDefinition& other) {
     return std::ranges::contains(other.generation_columns, column.id) ||
            ((other.is_generated() || other.id == column.id) &&

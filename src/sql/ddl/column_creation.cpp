@@ -1,4 +1,4 @@
-#include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/expression_locks.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/ddl/type_uses.h"
 #include "sql/dialect/check_constraints.h"
@@ -6,21 +6,21 @@
 
 namespace fenceline::ddl {
 
-Task<Result<std::pair<std::string, Value>>> evaluate_default(const Environment& environment,
+Task<Result<std::pair<std::string, Value>>> evaluate_default(Environment& environment,
                                                              std::string expression,
                                                              DataType type) {
   const StatementPlanner& planner = environment.planner;
-  CO_ASSIGN_OR_RETURN(expression,
-                      co_await planner.normalize_default(expression, type, environment.context));
-  if (expression.empty()) co_return std::pair(std::string(), Value());
-  if (is_volatile_expression(expression)) {
-    CO_ASSIGN_OR_RETURN(expression,
-                        co_await qualify_sequence_names(environment.context, expression));
-    co_return std::pair(std::move(expression), Value());
+  StatementContext& context = environment.context;
+  std::string stored;
+  for (bool was_locked = false; !was_locked;) {
+    CO_ASSIGN_OR_RETURN(stored, co_await planner.normalize_default(expression, type, context));
+    CO_ASSIGN_OR_RETURN(stored, co_await qualify_sequence_names(context, stored));
+    CO_ASSIGN_OR_RETURN(was_locked, co_await lock_named_objects(context, stored));
   }
-  CO_ASSIGN_OR_RETURN(Value value,
-                      co_await planner.evaluate_constant(expression, type, environment.context));
-  co_return std::pair(std::move(expression), std::move(value));
+  if (stored.empty() || is_volatile_expression(stored))
+    co_return std::pair(std::move(stored), Value());
+  CO_ASSIGN_OR_RETURN(Value value, co_await planner.evaluate_constant(stored, type, context));
+  co_return std::pair(std::move(stored), std::move(value));
 }
 
 Task<Result<ColumnDefinition>> make_column(Environment& environment,

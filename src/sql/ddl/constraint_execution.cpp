@@ -1,4 +1,4 @@
-#include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/expression_locks.h"
 #include "sql/dialect/check_constraints.h"
 #include "sql/query/table_constraints.h"
 
@@ -73,8 +73,8 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const C
   using enum Constraint::Kind;
   if (action.kind == kCheck) {
     CO_ASSIGN_OR_RETURN(CheckDefinition check,
-                        co_await define_check(environment.context, editor.get_name().name,
-                                              editor.get_definition(), action.expression));
+                        co_await define_locked_check(environment.context, editor.get_name().name,
+                                                     editor.get_definition(), action.expression));
     check.name = action.name.empty() ? choose_check_name(editor, check) : action.name;
     check.is_validated = !action.is_not_valid;
     CO_RETURN_IF_ERROR(add_check(editor, check));

@@ -2,6 +2,7 @@
 
 #include <absl/functional/overload.h>
 
+#include "common/time_slice.h"
 #include "sql/ddl/foreign_key_dependencies.h"
 #include "sql/ddl/view_dependencies.h"
 #include "sql/dialect/check_constraints.h"
@@ -17,6 +18,11 @@ Status Environment::skip_if(bool is_skipped, std::unexpected<Error> error) {
   if (!is_skipped) return error;
   notices.push_back({.message = error.error().message + ", skipping"});
   return {};
+}
+
+Task<Status> Environment::begin_step() const {
+  if (is_time_slice_over()) co_await yield_time_slice();
+  co_return context.check_interrupts();
 }
 
 Task<Result<std::optional<TableState>>> Environment::lock_owned_table(const TableName& name,

@@ -36,6 +36,10 @@ struct Environment {
   /// Returns `error`, or turns it into a notice if the statement has IF [NOT] EXISTS.
   Status skip_if(bool is_skipped, std::unexpected<Error> error);
 
+  /// Precedes each step of a loop over the clauses of a statement. Lets other connections run.
+  /// Errors: kQueryCanceled.
+  Task<Status> begin_step() const;
+
   /// Locks a table that the user must own. Returns nothing if it is missing and `if_exists` is set.
   Task<Result<std::optional<TableState>>> lock_owned_table(const TableName& name,
                                                            bool if_exists = false);
@@ -70,7 +74,8 @@ Task<Status> execute_statement(Environment& environment, const Statement& statem
 
 // column_creation.cpp
 /// Returns the SQL text to store for the DEFAULT `expression` of a column of `type`, and its value.
-Task<Result<std::pair<std::string, Value>>> evaluate_default(const Environment& environment,
+/// Locks the sequences and types that it names.
+Task<Result<std::pair<std::string, Value>>> evaluate_default(Environment& environment,
                                                              std::string expression, DataType type);
 /// The caller adds the sequence, the generation expression and the constraints.
 Task<Result<ColumnDefinition>> make_column(Environment& environment,
@@ -80,8 +85,10 @@ Task<Status> check_column_value(const Environment& environment, const ColumnDefi
                                 const Value& value);
 
 // column_changes.cpp
-Task<Status> apply_action(Environment& environment, TableEditor& editor,
-                          const SetColumnType& action);
+/// Applies adjacent actions of one statement. Only the final rows must satisfy the CHECK
+/// constraints.
+Task<Status> change_column_types(Environment& environment, TableEditor& editor,
+                                 std::span<const SetColumnType> actions);
 Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const DropExpression& action);
 /// Makes a column a stored generated one, and computes it for all rows.
@@ -170,8 +177,8 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
 // view_execution.cpp
 
 Task<Status> execute(Environment& environment, const CreateView& statement);
-/// Disregards the labels that an enum type has gained.
-bool is_same_declared_type(const DataType& left, const DataType& right);
+/// Includes the domain, and disregards the labels that an enum type has gained.
+bool have_same_declared_type(const ColumnDefinition& left, const ColumnDefinition& right);
 
 // comment_execution.cpp
 

@@ -268,6 +268,7 @@ Task<Result<std::vector<TruncateTarget>>> lock_truncate_targets(Environment& env
   std::set<TableId> whole_tables;
   std::vector<TableId> unvisited_tables;
   for (const TruncateTarget& target : targets) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
     CO_ASSIGN_OR_RETURN(auto table,
                         co_await lock_parent_table(context, target.name, kTruncatePrivilege));
     if (!table) {

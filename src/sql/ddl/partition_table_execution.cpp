@@ -1,10 +1,13 @@
 #include "sql/ddl/foreign_key_dependencies.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/ddl/staged_identities.h"
 #include "sql/dialect/check_constraints.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
+#include "sql/query/sequence_access.h"
 #include "sql/query/table_locking.h"
+#include "sql/query/user_types.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -55,6 +58,61 @@ Status check_lost_constraints(Environment& environment, const TableDefinition& p
     if (!proves_foreign_key(parent, table, key)) return refuse(key.name);
   }
   return {};
+}
+
+/// Returns whether the defaults of two columns of one type always have the same value.
+Task<Result<bool>> have_same_default(const Environment& environment, const TableDefinition& table,
+                                     const ColumnDefinition& left, const ColumnDefinition& right) {
+  if (left.default_expression == right.default_expression) co_return true;
+  std::vector<Value> values;
+  for (const ColumnDefinition* column : {&left, &right}) {
+    const std::string expression =
+        column->default_expression.empty() ? "NULL" : column->default_expression;
+    if (is_volatile_expression(expression)) co_return false;
+    CO_ASSIGN_OR_RETURN(
+        const ColumnExpression bound,
+        co_await define_column_expression(environment.context, "partition", table, expression));
+    if (!bound.is_immutable) co_return false;
+    CO_ASSIGN_OR_RETURN(values.emplace_back(), co_await environment.planner.evaluate_constant(
+                                                   expression, column->type, environment.context));
+  }
+  co_return values[0] == values[1];
+}
+
+/// Refuses the defaults that `table` would lose as a partition of `parent`, which has its columns.
+Task<Status> check_lost_defaults(Environment& environment, const TableEditor& parent_editor,
+                                 const TableEditor& table) {
+  const TableDefinition& parent = parent_editor.get_definition();
+  for (const auto& [column, parent_column] :
+       std::views::zip(table.get_definition().columns, parent.columns)) {
+    if (column.default_expression == get_domain_default(column)) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_same,
+                        co_await have_same_default(environment, parent, column, parent_column));
+    if (is_same) continue;
+    SequenceDefinition sequence;
+    if (const std::optional<std::string> name = parse_nextval_call(column.default_expression)) {
+      CO_ASSIGN_OR_RETURN(const AccessedSequence accessed,
+                          co_await resolve_sequence(environment.context, *name));
+      sequence = accessed.definition;
+    }
+    // pg_dump sets the default of a serial column of the parent after ATTACH.
+    if (sequence.owning_table == parent_editor.get_id() &&
+        sequence.owning_column == parent_column.id && parent_column.default_expression.empty()) {
+      continue;
+    }
+    const bool is_serial = sequence.owning_table == table.get_id();
+    // Such a column gets other generated values, or an INSERT that omits it fails.
+    if (!is_serial || (column.is_nullable && parent_column.default_expression.empty())) {
+      co_return make_error(ErrorCode::kFeatureNotSupported,
+                           "a partition cannot have another default for column \"{}\" than its "
+                           "table; drop the default first",
+                           column.name);
+    }
+    environment.notices.push_back(
+        {.message = fmt::format("column \"{}\" of the partition no longer has the default {}",
+                                column.name, column.default_expression)});
+  }
+  co_return Status();
 }
 
 /// Creates an empty table with the columns, constraints and indexes of `parent`.
@@ -139,6 +197,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const AttachPartition& action) {
   CO_ASSIGN_OR_RETURN(const auto state, co_await environment.lock_owned_table(action.table));
   TableEditor table = environment.make_editor(*state);
+  CO_RETURN_IF_ERROR(co_await check_unused_identities(environment, table));
   CO_RETURN_IF_ERROR(
       co_await add_partition_table(environment, editor, table.get_name(), action.partition));
   const TableDefinition& parent = editor.get_definition();
@@ -148,6 +207,8 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
         co_await table.set_primary_key("", parent.get_column_names(parent.primary_key)));
   CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(action.table.name));
   CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, table));
+  CO_RETURN_IF_ERROR(co_await check_lost_defaults(environment, editor, table));
+  CO_RETURN_IF_ERROR(co_await move_owned_sequences(environment, table, editor));
   table.finish();
   const std::set<TableId> dropped{table.get_id()};
   co_return co_await drop_relations(environment, dropped, false);

@@ -35,6 +35,9 @@ Status apply_options(SequenceDefinition& sequence, const SequenceOptions& option
     if (find_option(options, option.kind) != &option || option.kind == kName)
       return make_error(ErrorCode::kSyntaxError, "conflicting or redundant sequence options");
   }
+  // A limit that follows the type also does so with NO MINVALUE or NO MAXVALUE.
+  bool resets_minimum = false;
+  bool resets_maximum = false;
   if (const SequenceOption* option = find_option(options, kType)) {
     if (!is_integer_type(option->type.id) || option->type.is_array) {
       return make_error(
@@ -42,10 +45,8 @@ Status apply_options(SequenceDefinition& sequence, const SequenceOptions& option
           "the type of a sequence or an identity column must be smallint, integer, or bigint");
     }
     const TypeId old_type = std::exchange(sequence.type, option->type.id);
-    if (sequence.minimum == get_type_minimum(old_type))
-      sequence.minimum = get_type_minimum(sequence.type);
-    if (sequence.maximum == get_type_maximum(old_type))
-      sequence.maximum = get_type_maximum(sequence.type);
+    resets_minimum = current_value && sequence.minimum == get_type_minimum(old_type);
+    resets_maximum = current_value && sequence.maximum == get_type_maximum(old_type);
   }
   const auto get_number = [&](SequenceOption::Kind kind, std::int64_t default_value) {
     const SequenceOption* option = find_option(options, kind);
@@ -55,10 +56,10 @@ Status apply_options(SequenceDefinition& sequence, const SequenceOptions& option
   const std::int64_t type_maximum = get_type_maximum(sequence.type);
   sequence.increment = get_number(kIncrement, sequence.increment);
   const bool is_ascending = sequence.increment > 0;
-  if (!current_value || find_option(options, kMinimum))
-    sequence.minimum = get_number(kMinimum, is_ascending ? 1 : type_minimum);
-  if (!current_value || find_option(options, kMaximum))
-    sequence.maximum = get_number(kMaximum, is_ascending ? type_maximum : -1);
+  if (!current_value || resets_minimum || find_option(options, kMinimum))
+    sequence.minimum = get_number(kMinimum, is_ascending && !resets_minimum ? 1 : type_minimum);
+  if (!current_value || resets_maximum || find_option(options, kMaximum))
+    sequence.maximum = get_number(kMaximum, is_ascending || resets_maximum ? type_maximum : -1);
   if (!current_value) sequence.start = is_ascending ? sequence.minimum : sequence.maximum;
   sequence.start = get_number(kStart, sequence.start);
   sequence.cache_size = get_number(kCache, sequence.cache_size);

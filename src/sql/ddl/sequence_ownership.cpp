@@ -47,7 +47,8 @@ Task<Status> change_defaults(Environment& environment, const SequenceNames& name
       return names_any_sequence(column, names);
     });
   };
-  CO_ASSIGN_OR_RETURN(auto dependents, co_await find_relations(environment.context, is_dependent));
+  CO_ASSIGN_OR_RETURN(auto dependents,
+                      co_await lock_matching_relations(environment.context, is_dependent));
   if (edited != nullptr) {
     dependents.erase(edited->get_id());
     CO_RETURN_IF_ERROR(change_table_defaults(*edited, names, change));
@@ -96,6 +97,20 @@ Task<Result<std::set<TableId>>> find_relations(const StatementContext& context,
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(tables.size(), kMaxConcurrentLoads, start_check));
   co_return ids;
+}
+
+Task<Result<std::set<TableId>>> lock_matching_relations(StatementContext& context,
+                                                        const RelationFilter& matches) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::set<TableId> ids, co_await find_relations(context, matches));
+    bool was_locked = true;
+    for (const TableId id : ids) {
+      if (context.transaction->get_write_set().is_exclusive(id)) continue;
+      was_locked = false;
+      CO_RETURN_IF_ERROR(co_await lock_relation_by_id(context, id));
+    }
+    if (was_locked) co_return ids;
+  }
 }
 
 Task<Result<std::vector<TableState>>> lock_owned_sequences(Environment& environment,
@@ -174,6 +189,33 @@ Task<Status> rename_sequence_in_defaults(Environment& environment, const Qualifi
     return Status();
   };
   co_return co_await change_defaults(environment, names, rename, nullptr);
+}
+
+Task<Status> move_owned_sequences(Environment& environment, const TableEditor& table,
+                                  TableEditor& parent) {
+  CO_ASSIGN_OR_RETURN(const auto owned, co_await lock_owned_sequences(environment, table));
+  for (const TableState& relation : owned) {
+    TableEditor editor(environment.get_transaction(), relation);
+    SequenceDefinition& sequence = editor.edit_definition().sequence.value();
+    if (sequence.is_identity) continue;
+    const std::size_t index = table.get_definition().get_column_index(sequence.owning_column);
+    const ColumnDefinition& column = parent.get_definition().columns[index];
+    const std::vector<std::string> names = list_sequence_names(column.default_expression);
+    sequence.owning_table = {};
+    sequence.owning_column = {};
+    // pg_get_serial_sequence() must keep returning the sequence that the column uses.
+    if (names.empty() || std::ranges::contains(names, quote_qualified_name(editor.get_name()))) {
+      sequence.owning_table = parent.get_id();
+      sequence.owning_column = column.id;
+      std::vector<TableId>& ids = parent.edit_definition().owned_sequences;
+      if (!std::ranges::contains(ids, editor.get_id())) ids.push_back(editor.get_id());
+      if (const UserId owner = parent.get_definition().owner;
+          owner != editor.get_definition().owner)
+        transfer_ownership(editor.edit_definition(), owner);
+    }
+    editor.finish();
+  }
+  co_return Status();
 }
 
 Task<Status> set_owner_with_sequences(Environment& environment, TableEditor& relation,

@@ -11,6 +11,9 @@ using RelationFilter = std::function<bool(const TableDefinition&)>;
 /// Loads the definition of every relation.
 Task<Result<std::set<TableId>>> find_relations(const StatementContext& context,
                                                const RelationFilter& matches);
+/// Locks all those relations, also each that begins to match during a wait.
+Task<Result<std::set<TableId>>> lock_matching_relations(StatementContext& context,
+                                                        const RelationFilter& matches);
 
 Task<Result<std::vector<TableState>>> lock_owned_sequences(Environment& environment,
                                                            const TableEditor& table);
@@ -36,6 +39,11 @@ Task<Status> rename_sequence_in_defaults(Environment& environment, const Qualifi
 /// keeps its former sequences that still exist, and gets a copy of each other one.
 Task<Status> restore_owned_sequences(Environment& environment, TableEditor& table,
                                      const TableState& past, const CatalogSnapshot& past_snapshot);
+
+/// Precedes the drop of `table`, which has become a partition of `parent` and has its columns.
+/// Gives `parent` the sequences that `table` owns, except those of identity columns.
+Task<Status> move_owned_sequences(Environment& environment, const TableEditor& table,
+                                  TableEditor& parent);
 
 /// An owned sequence has the owner of its table.
 Task<Status> set_owner_with_sequences(Environment& environment, TableEditor& relation,

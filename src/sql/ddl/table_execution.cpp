@@ -1,4 +1,4 @@
-#include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/expression_locks.h"
 #include "sql/ddl/foreign_key_dependencies.h"
 #include "sql/ddl/role_execution.h"
 #include "sql/ddl/sequence_ownership.h"
@@ -64,18 +64,31 @@ Task<Status> add_element(Environment&, TableEditor&, TableAdditions& additions,
   co_return Status();
 }
 
+/// Does not lock the source, whose partitions another transaction may be changing.
+Task<Result<std::shared_ptr<const TableDefinition>>> load_like_source(StatementContext& context,
+                                                                      const LikeClause& like) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, like.source));
+    CO_ASSIGN_OR_RETURN(const TableEntry* entry,
+                        resolve_table(context, parent.value_or(like.source)));
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+    const TableDefinition& source = *version->definition;
+    CO_RETURN_IF_ERROR(
+        check_privileges(*context.authorization, source, like.source.name, kSelectPrivilege));
+    if (source.sequence || source.user_type)
+      co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", like.source);
+    if (!like.includes_defaults && !like.includes_constraints && !like.includes_generated)
+      co_return version->definition;
+    CO_ASSIGN_OR_RETURN(const bool was_locked, co_await lock_named_objects(context, source));
+    if (was_locked) co_return version->definition;
+  }
+}
+
 Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdditions& additions,
                          const LikeClause& like) {
-  const StatementContext& context = environment.context;
-  CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, like.source));
-  CO_ASSIGN_OR_RETURN(const TableEntry* entry,
-                      resolve_table(context, parent.value_or(like.source)));
-  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
-  const TableDefinition& source = *version->definition;
-  CO_RETURN_IF_ERROR(
-      check_privileges(*context.authorization, source, like.source.name, kSelectPrivilege));
-  if (source.sequence || source.user_type)
-    co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", like.source);
+  StatementContext& context = environment.context;
+  CO_ASSIGN_OR_RETURN(const auto definition, co_await load_like_source(context, like));
+  const TableDefinition& source = *definition;
   for (ColumnDefinition column : source.columns) {
     column.initial_value = Null();
     const bool is_identity = column.identity != IdentityKind::kNone;
@@ -93,7 +106,7 @@ Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdd
     column.generation_columns.clear();
     CO_RETURN_IF_ERROR(editor.add_column(std::move(column)));
   }
-  additions.sources.emplace_back(like, version->definition);
+  additions.sources.emplace_back(like, definition);
   co_return Status();
 }
 
@@ -120,6 +133,7 @@ Task<Status> add_constraints(Environment& environment, TableEditor& editor,
   std::ranges::stable_sort(constraints, {}, &Constraint::kind);
   std::set<std::vector<std::string>> keys;
   for (Constraint& constraint : constraints) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
     const bool is_unique = constraint.kind == Constraint::Kind::kUnique;
     const bool is_repeated = (is_unique || constraint.kind == Constraint::Kind::kPrimaryKey) &&
                              !keys.insert(constraint.columns).second;
@@ -215,8 +229,10 @@ Task<Status> execute(Environment& environment, const CreateTable& statement) {
   const auto start_addition = [&](const auto& element) {
     return add_element(environment, editor, additions, element);
   };
-  for (const TableElement& element : statement.elements)
+  for (const TableElement& element : statement.elements) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
     CO_RETURN_IF_ERROR(co_await std::visit(start_addition, element));
+  }
   for (const auto& [name, expression] : additions.generations)
     CO_RETURN_IF_ERROR(co_await set_generation(environment, editor, name, expression));
   if (statement.partition_method != PartitionMethod::kNone) {
@@ -245,6 +261,7 @@ Task<Status> execute(Environment& environment, const DropTable& statement) {
   if (statement.is_view) kinds = RelationKinds::kView;
   std::set<TableId> tables;
   for (const TableName& name : statement.names) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
     if (kinds == RelationKinds::kTable) {
       CO_ASSIGN_OR_RETURN(const bool is_partition,
                           co_await change_partition_table(environment, name, kOwnership,
@@ -260,7 +277,9 @@ Task<Status> execute(Environment& environment, const DropTable& statement) {
 
 Task<Status> execute(Environment& environment, const TruncateTable& statement) {
   CO_ASSIGN_OR_RETURN(const auto targets, co_await lock_truncate_targets(environment, statement));
+  std::set<TableId> truncated_tables;
   for (const TruncateTarget& target : targets) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
     CO_ASSIGN_OR_RETURN(const bool is_partition, co_await change_partition_table(
                                                      environment, target.name, kTruncatePrivilege,
                                                      &TableEditor::truncate_partition));
@@ -272,9 +291,12 @@ Task<Status> execute(Environment& environment, const TruncateTable& statement) {
       co_return make_error(ErrorCode::kWrongObjectType,
                            "cannot truncate the partitioned table \"{}\" with ONLY", target.name);
     }
+    if (!truncated_tables.insert(table.entry.id).second) continue;
     TableEditor editor(environment.get_transaction(), table);
-    for (std::size_t index = 0; index < editor.get_partitions().size(); ++index)
+    for (std::size_t index = 0; index < editor.get_partitions().size(); ++index) {
+      CO_RETURN_IF_ERROR(co_await environment.begin_step());
       editor.truncate_partition(index);
+    }
     if (statement.restarts_identity)
       CO_RETURN_IF_ERROR(co_await restart_owned_sequences(environment, editor));
     editor.finish();
@@ -310,6 +332,7 @@ Task<Status> execute(Environment& environment, const CreateIndex& statement) {
 
 Task<Status> execute(Environment& environment, const DropIndex& statement) {
   for (const TableName& name : statement.names) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
     CO_ASSIGN_OR_RETURN(const auto table,
                         co_await lock_relation(environment.context, name, kOwnership));
     if (!table) {

@@ -1,6 +1,7 @@
 #include <absl/random/random.h>
 
 #include "schema/object_identifier.h"
+#include "sql/ddl/expression_locks.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/ddl/type_uses.h"
 #include "sql/dialect/check_constraints.h"
@@ -60,12 +61,12 @@ Task<Status> create_type(Environment& environment, const TableName& name, UserTy
   co_return Status();
 }
 
-Task<Status> add_domain_check(const Environment& environment, std::string_view domain_name,
+Task<Status> add_domain_check(Environment& environment, std::string_view domain_name,
                               UserType& domain, const Constraint& constraint) {
   const TableDefinition table = define_domain_table(domain);
   CO_ASSIGN_OR_RETURN(
       const CheckDefinition check,
-      co_await define_check(environment.context, domain_name, table, constraint.expression));
+      co_await define_locked_check(environment.context, domain_name, table, constraint.expression));
   const auto is_used = [&](const std::string& name) {
     return std::ranges::contains(domain.checks, name, &CheckDefinition::name);
   };

@@ -48,14 +48,13 @@ Task<Result<const UserType*>> lock_current_version(Environment& environment,
                        "type \"{}\" has been dropped; create it again as it was", name);
 }
 
-Task<Result<std::set<TableId>>> find_type_uses(const StatementContext& context,
-                                               const UserType& type) {
+Task<Result<std::set<TableId>>> lock_type_uses(StatementContext& context, const UserType& type) {
   const RelationFilter uses_type = [&](const TableDefinition& relation) {
     TableDefinition changed = relation;
     replace_user_type(changed, type, kNoType);
     return changed != relation;
   };
-  co_return co_await find_relations(context, uses_type);
+  co_return co_await lock_matching_relations(context, uses_type);
 }
 
 /// Leaves the columns of a domain that uses `type` to the drop of that domain.
@@ -157,7 +156,7 @@ void mark_own_default(ColumnDefinition& column) {
 
 Task<Status> replace_type_uses(Environment& environment, const UserType& old_type,
                                const UserType& new_type) {
-  CO_ASSIGN_OR_RETURN(const auto relations, co_await find_type_uses(environment.context, old_type));
+  CO_ASSIGN_OR_RETURN(const auto relations, co_await lock_type_uses(environment.context, old_type));
   for (const TableId id : relations) {
     CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment.context, id));
     if (!relation) continue;
@@ -169,7 +168,7 @@ Task<Status> replace_type_uses(Environment& environment, const UserType& old_typ
 }
 
 Task<Status> drop_type_uses(Environment& environment, const UserType& type, bool is_cascading) {
-  CO_ASSIGN_OR_RETURN(const auto relations, co_await find_type_uses(environment.context, type));
+  CO_ASSIGN_OR_RETURN(const auto relations, co_await lock_type_uses(environment.context, type));
   for (const TableId id : relations) {
     CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment.context, id));
     if (!relation) continue;

@@ -17,10 +17,6 @@ std::unexpected<Error> make_dependency_error(std::string_view object, std::strin
                     "cannot drop {} because view {} depends on it", object, view);
 }
 
-std::uint32_t get_domain_oid(const ColumnDefinition& column) {
-  return column.domain != nullptr ? column.domain->oid : 0;
-}
-
 Status check_source(const ViewSource& source, const TableState& table, std::string_view view) {
   const TableDefinition& definition = *table.version->definition;
   const std::string& table_name = table.entry.name.name;
@@ -30,8 +26,7 @@ Status check_source(const ViewSource& source, const TableState& table, std::stri
     if (column == nullptr)
       return make_dependency_error(fmt::format("column {} of table {}", former.name, table_name),
                                    view);
-    if (!is_same_declared_type(former.type, column->type) ||
-        get_domain_oid(former) != get_domain_oid(*column)) {
+    if (!have_same_declared_type(former, *column)) {
       return make_error(ErrorCode::kFeatureNotSupported,
                         "cannot alter type of column \"{}\", which view {} uses", column->name,
                         view);

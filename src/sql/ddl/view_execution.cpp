@@ -45,15 +45,24 @@ Status assign_column_names(std::vector<ColumnDefinition>& columns,
   return {};
 }
 
+std::uint32_t get_domain_oid(const ColumnDefinition& column) {
+  return column.domain != nullptr ? column.domain->oid : 0;
+}
+
+std::string format_declared_type(const ColumnDefinition& column) {
+  return column.domain != nullptr ? column.domain->name.name : format_as(column.type);
+}
+
 /// Gives `view`, which has no columns if it is new, the query of `replacement`.
 Status replace_query(TableDefinition& view, TableDefinition replacement) {
   if (replacement.columns.size() < view.columns.size())
     return make_error(ErrorCode::kInvalidTableDefinition, "cannot drop columns from view");
   for (const auto& [former, column] : std::views::zip(view.columns, replacement.columns)) {
-    if (former.name != column.name || !is_same_declared_type(former.type, column.type)) {
+    if (former.name != column.name || !have_same_declared_type(former, column)) {
       return make_error(ErrorCode::kInvalidTableDefinition,
                         "cannot change view column \"{}\" of type {} to \"{}\" of type {}",
-                        former.name, former.type, column.name, column.type);
+                        former.name, format_declared_type(former), column.name,
+                        format_declared_type(column));
     }
     column.comment = former.comment;
   }
@@ -65,9 +74,10 @@ Status replace_query(TableDefinition& view, TableDefinition replacement) {
 
 }  // namespace
 
-bool is_same_declared_type(const DataType& left, const DataType& right) {
-  return get_type_oid(left) == get_type_oid(right) &&
-         get_type_modifier(left) == get_type_modifier(right);
+bool have_same_declared_type(const ColumnDefinition& left, const ColumnDefinition& right) {
+  return get_type_oid(left.type) == get_type_oid(right.type) &&
+         get_type_modifier(left.type) == get_type_modifier(right.type) &&
+         get_domain_oid(left) == get_domain_oid(right);
 }
 
 Task<Status> execute(Environment& environment, const CreateView& statement) {

@@ -6,6 +6,7 @@
 #include "common/utf8.h"
 #include "schema/text_format.h"
 #include "sql/dialect/binder/type_rules.h"
+#include "sql/dialect/explicit_casts.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/stored_expression.h"
 #include "sql/query/lexer.h"
@@ -157,7 +158,7 @@ Task<Result<std::pair<CheckDefinition, BoundStatementPointer>>> bind_row_express
         ErrorCode::kFeatureNotSupported,
         "a sequence in a check constraint or a column's expression is not supported");
   CO_RETURN_IF_ERROR(remove_position(co_await context.planner->prepare(sql, {}, check_context)));
-  const std::string text = make_session_independent(*statement);
+  CO_ASSIGN_OR_RETURN(const std::string text, make_session_independent(*statement));
   CO_ASSIGN_OR_RETURN(
       CheckDefinition stored,
       replace_columns(table,
@@ -206,6 +207,26 @@ Task<Result<CheckDefinition>> define_check(const StatementContext& context,
   CO_ASSIGN_OR_RETURN(auto bound,
                       co_await bind_row_expression(context, table_name, table, "", expression, ""));
   co_return std::move(bound.first);
+}
+
+Task<Result<CheckDefinition>> convert_check(StatementContext context, std::string_view table_name,
+                                            const TableDefinition& former,
+                                            const TableDefinition& changed, CheckDefinition check) {
+  const std::string text = format_check(former, check);
+  context.records_names = true;
+  CO_ASSIGN_OR_RETURN(const auto former_binding,
+                      co_await bind_row_expression(context, table_name, former, "", text, ""));
+  const auto binding = co_await bind_row_expression(context, table_name, changed, "", text, "");
+  const dialect::BoundStatement& statement = *former_binding.second;
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> converted_text,
+                      add_explicit_casts(statement, binding ? binding->second.get() : nullptr,
+                                         statement.text.size() - text.size()));
+  if (!converted_text) co_return binding.transform([&](const auto&) { return check; });
+  CO_ASSIGN_OR_RETURN(CheckDefinition converted,
+                      co_await define_check(context, table_name, changed, *converted_text));
+  check.expression = std::move(converted.expression);
+  check.columns = std::move(converted.columns);
+  co_return check;
 }
 
 Task<Result<ColumnExpression>> define_column_expression(const StatementContext& context,

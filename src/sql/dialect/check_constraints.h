@@ -23,6 +23,12 @@ Task<Result<CheckDefinition>> define_check(const StatementContext& context,
                                            const TableDefinition& table,
                                            std::string_view expression);
 
+/// Returns `check` of the table `former` for `changed`, in which columns have other types. Literals
+/// and implicit casts keep the types that they had. Errors: those of binding it.
+Task<Result<CheckDefinition>> convert_check(StatementContext context, std::string_view table_name,
+                                            const TableDefinition& former,
+                                            const TableDefinition& changed, CheckDefinition check);
+
 struct ColumnExpression {
   /// Without a name.
   CheckDefinition stored;

@@ -168,7 +168,7 @@ Task<Result<std::string>> StatementPlanner::normalize_default(
                          "column is of type {} but default expression {} is of type {}", type,
                          expression, source);
   }
-  const std::string text = make_session_independent(**statement);
+  CO_ASSIGN_OR_RETURN(const std::string text, make_session_independent(**statement));
   co_return text.substr(prefix.size(), text.size() - prefix.size() - suffix.size());
 }
 

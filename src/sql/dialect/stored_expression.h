@@ -16,6 +16,8 @@ namespace fenceline {
 
 /// Returns the text of `statement` with the same meaning in every session: its `datetime_literals`
 /// in ISO format and in UTC, and its `user_types` with their schemas.
-std::string make_session_independent(const dialect::BoundStatement& statement);
+/// Errors: kFeatureNotSupported if no text has the values of a literal that is read as two types.
+[[nodiscard]] Result<std::string> make_session_independent(
+    const dialect::BoundStatement& statement);
 
 }  // namespace fenceline

@@ -6,6 +6,7 @@
 #include "sql/dialect/output_domains.h"
 #include "sql/dialect/stored_expression.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/regclass_literals.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/token_cursor.h"
 #include "sql/query/user_types.h"
@@ -76,11 +77,6 @@ Result<std::string> expand_table_commands(std::string_view query) {
     const bool is_label = previous && (previous->is_keyword("as") || previous->is_symbol("."));
     if (token.is_keyword("table") && !is_label)
       editor.replace_tokens(&token, &token + 1, "SELECT * FROM");
-    // Each execution would resolve the name.
-    if (token.is_keyword("regclass") && &token - editor.get_tokens().data() >= 2 &&
-        (&token)[-2].kind == TokenKind::kString) {
-      return make_unsupported_error("a regclass constant");
-    }
     previous = &token;
   }
   return editor.build_text();
@@ -178,6 +174,8 @@ bool have_equal_queries(const BoundStatement& left, const BoundStatement& right)
 }  // namespace
 
 Task<Result<TableDefinition>> define_view(StatementContext context, std::string query) {
+  // Each execution would resolve the name.
+  if (count_regclass_literals(query) > 0) co_return make_unsupported_error("a regclass constant");
   CO_ASSIGN_OR_RETURN(query, expand_table_commands(query));
   CO_ASSIGN_OR_RETURN(BoundStatementPointer statement, co_await bind_text(context, query));
   if (statement->query == nullptr || statement->explain_mode != ExplainMode::kNone)
@@ -186,7 +184,8 @@ Task<Result<TableDefinition>> define_view(StatementContext context, std::string 
   if (!statement->sequences.empty()) co_return make_unsupported_error("a sequence function");
 
   context.records_names = true;
-  CO_ASSIGN_OR_RETURN(statement, co_await bind_text(context, make_session_independent(*statement)));
+  CO_ASSIGN_OR_RETURN(query, make_session_independent(*statement));
+  CO_ASSIGN_OR_RETURN(statement, co_await bind_text(context, query));
   TableDefinition definition;
   std::vector<SourceRelation> relations;
   CO_ASSIGN_OR_RETURN(definition.view, make_view(context, *statement, relations));

@@ -1,12 +1,14 @@
 #include "sql/query/view_query.h"
 
 #include <absl/strings/numbers.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <map>
 
 #include "sql/query/lexer.h"
 #include "sql/query/setting_values.h"
+#include "sql/query/token_cursor.h"
 
 namespace fenceline {
 namespace {
@@ -57,12 +59,60 @@ std::string format_source(const ViewSource& source, const SourceRelation& relati
   return is_own_name ? relation.name : fmt::format("{} {}", relation.name, alias);
 }
 
+/// Returns the parameters of `tokens` that are inputs of a join with an alias.
+std::set<const Token*> find_aliased_join_inputs(std::string_view query,
+                                                std::span<const Token> tokens) {
+  struct Parentheses {
+    bool is_query = false;
+    std::vector<const Token*> sources;
+  };
+  std::set<const Token*> inputs;
+  std::vector<Parentheses> levels(1);
+  for (TokenCursor cursor(query, tokens); cursor.position != cursor.end;) {
+    const Token& token = *cursor.position++;
+    levels.back().is_query |= token.is_keyword("select");
+    if (token.kind == TokenKind::kParameter) levels.back().sources.push_back(&token);
+    if (token.is_symbol("(")) levels.emplace_back();
+    if (!token.is_symbol(")") || levels.size() == 1) continue;
+    const Parentheses inner = std::move(levels.back());
+    levels.pop_back();
+    if (inner.is_query) continue;
+    if (cursor.matches("as") || cursor.has_identifier()) {
+      inputs.insert(inner.sources.begin(), inner.sources.end());
+    } else {
+      std::ranges::copy(inner.sources, std::back_inserter(levels.back().sources));
+    }
+  }
+  return inputs;
+}
+
+/// Returns a subquery with exactly the columns that `source` had, in their order. The column
+/// aliases and the whole row of a join depend on that.
+std::string format_former_columns(const ViewSource& source, const SourceRelation& relation,
+                                  bool has_only_keyword) {
+  std::vector<std::string> outputs;
+  const std::vector<ColumnDefinition>& columns = relation.definition->columns;
+  for (const ColumnDefinition& former : source.columns) {
+    std::string value = "NULL";
+    if (std::ranges::contains(source.read_columns, former.id)) {
+      const auto column = std::ranges::find(columns, former.id, &ColumnDefinition::id);
+      value = quote_identifier(column != columns.end() ? column->name : former.name);
+    }
+    const std::string name = quote_identifier(former.name);
+    outputs.push_back(value == name ? name : fmt::format("{} AS {}", value, name));
+  }
+  return fmt::format("(SELECT {} FROM {}{}) {}", fmt::join(outputs, ", "),
+                     has_only_keyword ? "ONLY " : "", relation.name,
+                     quote_identifier(source.alias));
+}
+
 }  // namespace
 
 std::string format_view_query(const ViewDefinition& view,
                               std::span<const SourceRelation> relations) {
   const std::vector<Token> tokens = read_tokens(view.query).value_or(std::vector<Token>());
   ReservedNames reserved(tokens);
+  const std::set<const Token*> join_inputs = find_aliased_join_inputs(view.query, tokens);
   std::string text;
   const char* copied_end = view.query.data();
   for (const Token& token : tokens) {
@@ -71,8 +121,17 @@ std::string format_view_query(const ViewDefinition& view,
         number - 1 >= view.sources.size()) {
       continue;
     }
-    text.append(std::exchange(copied_end, token.text.end()), token.text.begin());
-    text += format_source(view.sources[number - 1], relations[number - 1], reserved);
+    const ViewSource& source = view.sources[number - 1];
+    const SourceRelation& relation = relations[number - 1];
+    const bool needs_subquery =
+        join_inputs.contains(&token) &&
+        !std::ranges::equal(source.columns, relation.definition->columns, {}, &ColumnDefinition::id,
+                            &ColumnDefinition::id);
+    const bool moves_only_keyword = needs_subquery && (&token)[-1].is_keyword("only");
+    text.append(std::exchange(copied_end, token.text.end()),
+                (&token)[moves_only_keyword ? -1 : 0].text.begin());
+    text += needs_subquery ? format_former_columns(source, relation, moves_only_keyword)
+                           : format_source(source, relation, reserved);
   }
   return text.append(copied_end, view.query.data() + view.query.size());
 }

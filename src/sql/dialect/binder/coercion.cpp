@@ -2,6 +2,7 @@
 
 #include "sql/dialect/binder/binder.h"
 #include "sql/dialect/binder/binding.h"
+#include "sql/dialect/binder/view_binding.h"
 
 namespace fenceline::dialect {
 namespace {
@@ -61,6 +62,8 @@ bool is_widening(const DataType& source, const DataType& target) {
 }  // namespace
 
 Bound coerce(Binder& binder, Bound value, const DataType& target, CastContext context) {
+  if (binder.names != nullptr && context == CastContext::kImplicit)
+    binder.names->record_conversion(value, target);
   if (is_unknown(value->type)) value = assign_type(binder, value, target);
   if (value->type == target) return value;
   if (!can_cast(value->type, target, context)) {

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "sql/dialect/binder/binding.h"
+#include "sql/dialect/binder/view_binding.h"
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/parser/query_cursor.h"
 
@@ -68,6 +69,9 @@ Bound compare_values(Binder& binder, BoundKind kind, std::string_view name, Row 
   for (Bound& value : values) {
     if (ignores_padding && value->kind == BoundKind::kParameter && is_unknown(value->type))
       value = coerce(binder, value, {TypeId::kBpchar});
+  }
+  if (ignores_padding && binder.names != nullptr) {
+    for (const Bound value : values) binder.names->record_conversion(value, {TypeId::kBpchar});
   }
   if (ignores_padding && (name == "=" || name == "<>") && pad_operands(binder, values))
     return binder.create_node(kind, kBooleanType, values, name);

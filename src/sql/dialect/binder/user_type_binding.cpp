@@ -25,6 +25,7 @@ Bound check_domain_value(Binder& binder, Bound value, const UserType& domain) {
   BoundStatement& statement = binder.statement;
   const std::size_t literal_count = statement.datetime_literals.size();
   const std::size_t type_count = statement.user_types.size();
+  RecordedNames* const names = std::exchange(binder.names, nullptr);
   const std::size_t outer_depth = binder.nesting_depth;
   const Bound result = binder.evaluate_once(value, [&](Bound operand) {
     ScopeColumn column{table.columns[0].name, operand};
@@ -51,7 +52,9 @@ Bound check_domain_value(Binder& binder, Bound value, const UserType& domain) {
   binder.nesting_depth = outer_depth;
   // The positions of those of the constraints are not in the statement.
   statement.datetime_literals.resize(literal_count);
-  statement.user_types.resize(type_count);
+  for (TypeReference& type : std::span(statement.user_types).subspan(type_count))
+    type.name_size = 0;
+  binder.names = names;
   return result;
 }
 

@@ -79,6 +79,25 @@ void RecordedNames::record_read(Bound value) {
   visit_columns(*value, [&](Bound column) { read_columns.emplace(column->source, column->index); });
 }
 
+void RecordedNames::record_conversion(Bound value, const DataType& target) {
+  using enum TypeId;
+  const DataType source = get_base_type(value->type);
+  const DataType base = get_base_type(target);
+  const auto are_both = [&](std::initializer_list<TypeId> ids) {
+    return std::ranges::contains(ids, source.id) && std::ranges::contains(ids, base.id);
+  };
+  if (value->position == 0 || source == base || are_both({kSmallint, kInteger, kBigint}) ||
+      are_both({kReal, kDouble}) || are_both({kDate, kTimestamp, kTimestampTz})) {
+    return;
+  }
+  Conversion& conversion = conversions.try_emplace(value->position, source).first->second;
+  // The implementation of an operator can convert the result further, as it does each `character`.
+  if (conversion.source == source && !std::ranges::contains(conversion.targets, base) &&
+      !std::ranges::contains(conversion.targets, DataType{kBpchar})) {
+    conversion.targets.push_back(base);
+  }
+}
+
 const BoundQuery* bind_view_query(Binder& binder, const Relation& relation, const FromItem& item) {
   constexpr std::size_t kBytesPerCostUnit = 8;
   binder.add_cost(relation.view_query.size() / kBytesPerCostUnit);

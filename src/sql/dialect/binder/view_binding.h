@@ -20,12 +20,23 @@ struct RecordedNames {
     std::vector<std::string> column_names;
   };
 
+  /// The implicit conversions of one expression, which has several as the operand of BETWEEN.
+  struct Conversion {
+    DataType source;
+    std::vector<DataType> targets;
+
+    friend bool operator==(const Conversion&, const Conversion&) = default;
+  };
+
   void record_table(const FromItem& item, const BoundFrom& from, const Relation& relation,
                     const ScopeTable& table);
   /// `owner` defines `columns`.
   void record_star(const Expression& star, const Scope& owner,
                    std::span<const ScopeColumn> columns);
   void record_read(Bound value);
+  /// Disregards what PostgreSQL does without a cast: a change of precision or length, and the
+  /// mixing of types for which it has operators, such as integer and bigint.
+  void record_conversion(Bound value, const DataType& target);
 
   std::map<std::uint32_t, Table> tables;
   /// The select list that each `*` stands for.
@@ -33,6 +44,7 @@ struct RecordedNames {
   std::set<std::pair<SourceId, std::uint32_t>> read_columns;
   /// The tables whose primary key determines a column that GROUP BY does not list.
   std::set<SourceId> grouped_sources;
+  std::map<std::uint32_t, Conversion> conversions;
 };
 
 /// Binds the query of the system view or stored view `relation`, which `item` names.

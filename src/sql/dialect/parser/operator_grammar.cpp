@@ -261,12 +261,16 @@ Expression parse_infix(QueryCursor& cursor, Expression left, Precedence preceden
 /// Parses an expression whose operators all bind more strongly than `minimum`.
 Expression parse_above(QueryCursor& cursor, Precedence minimum) {
   const QueryCursor::NestingGuard guard(cursor);
+  const std::uint32_t start_position = cursor.get_byte_position();
   Expression expression = parse_prefix(cursor);
-  for (Precedence next; (next = get_infix_precedence(cursor)) > minimum;) {
+  while (true) {
+    expression.start_position = start_position;
+    expression.end_position = cursor.get_byte_position();
+    const Precedence next = get_infix_precedence(cursor);
+    if (next <= minimum) return expression;
     cursor.add_tree_level();
     expression = parse_infix(cursor, expression, next);
   }
-  return expression;
 }
 
 }  // namespace

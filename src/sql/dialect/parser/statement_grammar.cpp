@@ -42,6 +42,8 @@ void parse_assignment(QueryCursor& cursor, std::vector<Assignment>& assignments,
   const bool is_row = cursor.matches("(");
   const NameList columns = is_row ? parse_name_list(cursor)
                                   : cursor.arena.copy_range(std::array{cursor.take_identifier()});
+  if (cursor.matches("["))
+    throw_unsupported("an assignment to an array element", cursor.get_byte_position());
   cursor.expect("=");
   Expression value = parse_expression(cursor);
   if (!is_row) return assignments.push_back({columns[0], value});

@@ -63,6 +63,9 @@ struct Expression {
   const CallClauses* clauses = nullptr;
   /// The name after COLLATE, which changes no comparison.
   std::string_view collation;
+  /// The positions of its first token and of the one after it. Zero if it has no text of its own.
+  std::uint32_t start_position = 0;
+  std::uint32_t end_position = 0;
 };
 
 struct SortItem {

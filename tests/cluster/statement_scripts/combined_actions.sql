@@ -1,0 +1,24 @@
+CREATE SCHEMA stored; SET search_path = stored
+CREATE TABLE t (paid numeric(12,2), total numeric(12,2), first date, last date, CHECK (paid <= total), CHECK (first <= last))
+INSERT INTO t VALUES (5, 10, '2026-01-01', '2026-01-02')
+ALTER TABLE t ALTER paid TYPE bigint USING paid * 100, ALTER total TYPE bigint USING total * 10
+ALTER TABLE t ALTER paid TYPE bigint USING paid * 100, ALTER total TYPE bigint USING total * 100
+ALTER TABLE t ALTER first TYPE text
+ALTER TABLE t ALTER first TYPE text, ALTER last TYPE text
+INSERT INTO t VALUES (2, 1)
+INSERT INTO t VALUES (1, 2, 'b', 'a')
+TABLE t
+ALTER TABLE t ADD low integer CHECK (low <= high) REFERENCES t (high), ADD high integer UNIQUE
+ALTER TABLE t ADD IF NOT EXISTS low integer CHECK (low > 5), ADD IF NOT EXISTS other integer CHECK (other > 5)
+INSERT INTO t (low, high) VALUES (1, 1)
+INSERT INTO t (low, high) VALUES (1, 0)
+INSERT INTO t (other) VALUES (1)
+CREATE TABLE u (a int, b text, c text); INSERT INTO u VALUES (1, '2', '3')
+ALTER TABLE u ALTER a TYPE bigint USING b::bigint, DROP b
+ALTER TABLE u DROP c, ALTER c TYPE int USING c::int
+ALTER TABLE u DROP c, ALTER a TYPE text USING a || c, ADD c int DEFAULT 4
+TABLE u
+CREATE SEQUENCE s AS integer INCREMENT -1 MAXVALUE 2147483647; CREATE SEQUENCE r AS integer MINVALUE -2147483648
+ALTER SEQUENCE s AS bigint NO MAXVALUE; ALTER SEQUENCE r AS bigint NO MINVALUE
+SELECT min_value, max_value FROM pg_sequences WHERE schemaname = 'stored' ORDER BY 1, 2
+DROP SCHEMA stored CASCADE

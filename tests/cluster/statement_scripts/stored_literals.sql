@@ -1,0 +1,22 @@
+CREATE SCHEMA stored; SET search_path = stored; SET TimeZone = 'Europe/Berlin'
+CREATE TYPE state AS ENUM ('open', 'closed')
+CREATE TABLE t (day date, local timestamp, instant timestamptz, CHECK ('2026-05-01' BETWEEN day AND instant))
+CREATE VIEW v1 AS SELECT instant FROM t WHERE '2026-05-01 00:30' BETWEEN local AND instant
+CREATE VIEW v2 AS SELECT instant FROM t WHERE '2026-05-01 23:30-09' BETWEEN SYMMETRIC instant AND day
+SET TimeZone = 'America/Chicago'
+INSERT INTO t VALUES ('2026-05-01', '2026-05-01 00:30', '2026-04-30 21:59+00')
+INSERT INTO t VALUES ('2026-05-01', '2026-05-01 00:30', '2026-04-30 22:00+00'), ('2026-05-01', '2026-05-01 00:30', '2026-04-30 22:30+00')
+INSERT INTO t VALUES ('2026-05-01', '2026-05-01 00:31', '2026-05-02 08:30+00'), ('2026-05-01', NULL, '2026-05-02 08:29+00')
+INSERT INTO t VALUES ('2026-05-02', NULL, '2026-06-01')
+TABLE v1 ORDER BY 1
+TABLE v2 ORDER BY 1
+DROP TABLE t CASCADE
+CREATE DOMAIN state_name AS text CHECK (VALUE::state IS NOT NULL); PREPARE cast_name(text) AS SELECT $1::state_name::text
+EXECUTE cast_name('paid')
+ALTER TYPE state ADD VALUE 'paid'
+EXECUTE cast_name('paid')
+CREATE DOMAIN positive AS integer CHECK (VALUE > 0); CREATE TABLE t (n positive, m integer); CREATE VIEW v AS SELECT n, m FROM t
+CREATE OR REPLACE VIEW v AS SELECT n::integer, m FROM t
+CREATE OR REPLACE VIEW v AS SELECT n, m::positive FROM t
+CREATE OR REPLACE VIEW v AS SELECT n, m, 1 AS one FROM t
+DROP SCHEMA stored CASCADE
