@@ -57,6 +57,7 @@ constexpr Duration kPlanSaveTimeout = 1s;
 constexpr Duration kLastReplyTimeout = 100ms;
 /// The threads among which a primary divides its followers.
 constexpr std::size_t kStreamThreadCount = 4;
+constexpr std::size_t kHttpHandshakeQueueSize = 1024;
 constexpr int kBackgroundNiceness = 10;
 
 sigset_t get_control_signals() {
@@ -123,7 +124,7 @@ class Server {
                         options_.store.store_url);
     }
     RETURN_IF_ERROR(join_cluster(identity));
-    create_services();
+    create_services(identity.incarnation);
     RETURN_IF_ERROR(retry_step(
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
     if (identity.has_earlier_format) RETURN_IF_ERROR(exclude_earlier_release());
@@ -221,6 +222,7 @@ class Server {
     }
     RETURN_IF_ERROR(sql_listener_.emplace(options_, tls_.get(), runtime_).listen());
     return start_http_listener(control_loop_.get_executor(), options_, tls_.get(),
+                               http_handshake_pool_,
                                [this] { return sql_listener_->is_ready() ? &*monitor_ : nullptr; });
   }
 
@@ -341,7 +343,7 @@ class Server {
     return {};
   }
 
-  void create_services() {
+  void create_services(IncarnationId incarnation) {
     if (writer_ != nullptr) {
       transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, lock_validator_, runtime_,
                             options_.spill_directory);
@@ -365,7 +367,7 @@ class Server {
       return has_lease ? std::optional(lock_validator_.get_unordered_lsn()) : std::nullopt;
     });
     engine_.emplace(EngineServices{*cache_, *replication_, get_pool_state_,
-                                   residency_->get_pool_commands(), &*activity_},
+                                   residency_->get_pool_commands(), &*activity_, incarnation},
                     EngineOptions{options_.compute_thread_count});
     has_engine_.set();
     lookup_planner_.emplace(*cache_, *engine_);
@@ -408,6 +410,10 @@ class Server {
   AdmissionController admission_{options_.replication.request_limit};
   std::unique_ptr<TlsIdentity> tls_;
   std::optional<SqlListener> sql_listener_;
+  /// Not that of the SQL listener, whose logins would then delay health checks.
+  HandshakePool http_handshake_pool_{
+      options_.tls_certificate_file.empty() ? 0 : options_.io_thread_count,
+      kHttpHandshakeQueueSize};
   std::unique_ptr<ObjectStore> store_;
   /// Null on a replica.
   ObjectWriter* writer_ = nullptr;

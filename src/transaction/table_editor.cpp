@@ -6,7 +6,9 @@
 #include <set>
 
 #include "catalog/index_progress.h"
+#include "catalog/partition_names.h"
 #include "common/concurrency.h"
+#include "common/time_slice.h"
 #include "common/utf8.h"
 #include "transaction/content_disposal.h"
 #include "transaction/content_validation.h"
@@ -17,6 +19,7 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentPartitions = 8;
+constexpr std::size_t kMaxIndexCount = 1000;
 /// Rewriting a block repeats the value in memory for each of its rows.
 constexpr std::size_t kMaxInitialValueSize = 1024;
 
@@ -153,12 +156,15 @@ Status TableEditor::rename_column(std::string_view name, std::string new_name) {
 Task<Result<std::string>> TableEditor::reserve_name(std::string name, std::string columns,
                                                     std::string label) {
   for (int attempt = 0;; ++attempt) {
+    if (is_time_slice_over()) co_await yield_time_slice();
+    CO_RETURN_IF_ERROR(transaction_.check_interrupts());
     QualifiedName candidate{entry_.name.schema, name};
     if (name.empty()) candidate.name = make_object_name(entry_.name.name, columns, label, attempt);
     CO_ASSIGN_OR_RETURN(const bool is_unused, co_await transaction_.lock_unused_name(candidate));
     const bool is_own_name =
         candidate == entry_.name || candidate.name == definition_.primary_key_name ||
-        std::ranges::contains(definition_.indexes, candidate.name, &IndexDefinition::name);
+        std::ranges::contains(definition_.indexes, candidate.name, &IndexDefinition::name) ||
+        has_partition_table(entry_.name.name, definition_, partitions_, candidate.name);
     if (is_unused && !is_own_name) co_return candidate.name;
     if (!name.empty())
       co_return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists", name);
@@ -185,6 +191,11 @@ Status TableEditor::set_partitioning(PartitionMethod method, std::string_view co
 Task<Result<std::string>> TableEditor::define_index(std::string name,
                                                     std::vector<std::string> column_names,
                                                     IndexKind kind) {
+  if (definition_.indexes.size() >= kMaxIndexCount) {
+    co_return make_error(ErrorCode::kProgramLimitExceeded,
+                         "tables can have at most {} indexes and UNIQUE constraints",
+                         kMaxIndexCount);
+  }
   IndexDefinition index{.kind = kind};
   CO_ASSIGN_OR_RETURN(index.columns, find_columns(column_names));
   if (index.is_unique()) CO_RETURN_IF_ERROR(check_partition_column(index.columns));
@@ -201,6 +212,8 @@ Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> c
   if (const IndexDefinition& added = definition_.indexes.back(); added.is_unique()) {
     const auto table = std::make_shared<const TableVersion>(make_version());
     for (std::size_t index = 0; index < partitions_.size(); ++index) {
+      if (is_time_slice_over()) co_await yield_time_slice();
+      CO_RETURN_IF_ERROR(transaction_.check_interrupts());
       CO_RETURN_IF_ERROR(add_table_subject(co_await check_unique_partition(
           transaction_.get_writer_services(), table, added, index)));
     }
@@ -296,9 +309,26 @@ Status TableEditor::add_partition(const Partition& partition) {
                       partitions_[overlapping.front()].name);
   }
   directory_.add_partition(partition);
-  partitions_.add_partition(partition);
+  Partition added = partition;
+  added.has_local_name = definition_.has_partition_tables;
+  partitions_.add_partition(added);
   definition_.has_default_partition |= partition.is_default();
   return {};
+}
+
+void TableEditor::set_partition_table(std::size_t index, bool is_table) {
+  const std::string name(partitions_.get_view(index).name);
+  if (!is_table) {
+    definition_.listed_partition_tables.erase(name);
+  } else if (!name.starts_with(entry_.name.name)) {
+    definition_.listed_partition_tables.insert(name);
+  } else if (!std::exchange(definition_.has_partition_tables, true)) {
+    for (std::size_t other = 0; other < partitions_.size(); ++other) {
+      if (partitions_.get_view(other).name.starts_with(entry_.name.name))
+        partitions_.set_local_name(other, true);
+    }
+  }
+  partitions_.set_local_name(index, !is_table);
 }
 
 Task<Status> TableEditor::check_default_rows() {

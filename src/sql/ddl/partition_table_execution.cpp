@@ -1,9 +1,13 @@
 #include "sql/ddl/foreign_key_dependencies.h"
 #include "sql/ddl/sequence_ownership.h"
+#include "sql/ddl/staged_identities.h"
 #include "sql/dialect/check_constraints.h"
+#include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
+#include "sql/query/sequence_access.h"
 #include "sql/query/table_locking.h"
+#include "sql/query/user_types.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -16,7 +20,8 @@ Task<Status> add_partition_table(Environment& environment, TableEditor& parent,
                          "a partition in another schema than that of its table is not supported");
   partition.name = name.name;
   CO_RETURN_IF_ERROR(co_await add_partition(environment, parent, partition));
-  name_partition_table(parent, name.name);
+  CO_ASSIGN_OR_RETURN(const std::size_t index, parent.find_partition(name.name));
+  parent.set_partition_table(index, true);
   co_return Status();
 }
 
@@ -55,6 +60,61 @@ Status check_lost_constraints(Environment& environment, const TableDefinition& p
   return {};
 }
 
+/// Returns whether the defaults of two columns of one type always have the same value.
+Task<Result<bool>> have_same_default(const Environment& environment, const TableDefinition& table,
+                                     const ColumnDefinition& left, const ColumnDefinition& right) {
+  if (left.default_expression == right.default_expression) co_return true;
+  std::vector<Value> values;
+  for (const ColumnDefinition* column : {&left, &right}) {
+    const std::string expression =
+        column->default_expression.empty() ? "NULL" : column->default_expression;
+    if (is_volatile_expression(expression)) co_return false;
+    CO_ASSIGN_OR_RETURN(
+        const ColumnExpression bound,
+        co_await define_column_expression(environment.context, "partition", table, expression));
+    if (!bound.is_immutable) co_return false;
+    CO_ASSIGN_OR_RETURN(values.emplace_back(), co_await environment.planner.evaluate_constant(
+                                                   expression, column->type, environment.context));
+  }
+  co_return values[0] == values[1];
+}
+
+/// Refuses the defaults that `table` would lose as a partition of `parent`, which has its columns.
+Task<Status> check_lost_defaults(Environment& environment, const TableEditor& parent_editor,
+                                 const TableEditor& table) {
+  const TableDefinition& parent = parent_editor.get_definition();
+  for (const auto& [column, parent_column] :
+       std::views::zip(table.get_definition().columns, parent.columns)) {
+    if (column.default_expression == get_domain_default(column)) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_same,
+                        co_await have_same_default(environment, parent, column, parent_column));
+    if (is_same) continue;
+    SequenceDefinition sequence;
+    if (const std::optional<std::string> name = parse_nextval_call(column.default_expression)) {
+      CO_ASSIGN_OR_RETURN(const AccessedSequence accessed,
+                          co_await resolve_sequence(environment.context, *name));
+      sequence = accessed.definition;
+    }
+    // pg_dump sets the default of a serial column of the parent after ATTACH.
+    if (sequence.owning_table == parent_editor.get_id() &&
+        sequence.owning_column == parent_column.id && parent_column.default_expression.empty()) {
+      continue;
+    }
+    const bool is_serial = sequence.owning_table == table.get_id();
+    // Such a column gets other generated values, or an INSERT that omits it fails.
+    if (!is_serial || (column.is_nullable && parent_column.default_expression.empty())) {
+      co_return make_error(ErrorCode::kFeatureNotSupported,
+                           "a partition cannot have another default for column \"{}\" than its "
+                           "table; drop the default first",
+                           column.name);
+    }
+    environment.notices.push_back(
+        {.message = fmt::format("column \"{}\" of the partition no longer has the default {}",
+                                column.name, column.default_expression)});
+  }
+  co_return Status();
+}
+
 /// Creates an empty table with the columns, constraints and indexes of `parent`.
 Task<Result<TableState>> create_detached_table(Environment& environment,
                                                const TableDefinition& parent,
@@ -69,12 +129,7 @@ Task<Result<TableState>> create_detached_table(Environment& environment,
     if (std::exchange(column.identity, IdentityKind::kNone) != IdentityKind::kNone)
       column.default_expression.clear();
   }
-  if (!parent.primary_key.empty())
-    CO_RETURN_IF_ERROR(
-        co_await editor.set_primary_key("", parent.get_column_names(parent.primary_key)));
-  for (const IndexDefinition& index : parent.indexes)
-    CO_RETURN_IF_ERROR(
-        co_await editor.add_index("", parent.get_column_names(index.columns), index.kind));
+  CO_RETURN_IF_ERROR(co_await copy_indexes(editor, parent, false));
   editor.finish();
   CO_ASSIGN_OR_RETURN(auto state, co_await environment.get_transaction().lock_relation(name));
   co_return std::move(state).value();
@@ -87,13 +142,6 @@ std::unexpected<Error> make_partition_change_error(std::string_view parent_name)
                     "a change of one partition is not supported: each has the definition and the "
                     "privileges of table \"{}\"",
                     parent_name);
-}
-
-Task<Result<bool>> lock_unused_table_name(StatementContext& context, QualifiedName name) {
-  CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(context, name));
-  const TableName table_name{name.schema, name.name};
-  CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, table_name));
-  co_return is_unused && !parent;
 }
 
 Task<Result<std::optional<TableState>>> lock_parent_table(StatementContext& context,
@@ -110,51 +158,26 @@ Task<Result<std::optional<TableState>>> lock_parent_table(StatementContext& cont
   }
 }
 
-void name_partition_table(TableEditor& parent, const std::string& name) {
-  if (name.starts_with(parent.get_name().name)) {
-    parent.edit_definition().has_partition_tables = true;
-  } else {
-    parent.edit_definition().listed_partition_tables.insert(name);
-  }
-}
-
-Task<Status> check_partition_table_names(const StatementContext& context,
-                                         const TableEditor& editor) {
-  if (!editor.get_definition().has_partition_tables) co_return Status();
-  const QualifiedName& name = editor.get_name();
-  const PartitionMap& partitions = editor.get_partitions();
-  // A name belongs to the parent with the longest name, so only one with a prefix can lose it.
-  bool has_shorter_table = false;
-  for (TableName prefix{name.schema, name.name}; !has_shorter_table && prefix.name.size() > 1;) {
-    prefix.name.pop_back();
-    has_shorter_table = find_table(context, prefix) != nullptr;
-  }
-  for (std::size_t index = 0; has_shorter_table && index < partitions.size(); ++index) {
-    const TableName partition{name.schema, std::string(partitions.get_view(index).name)};
-    if (!partition.name.starts_with(name.name)) continue;
-    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, partition));
-    if (parent && parent->name.size() < name.name.size() &&
-        find_relation(context, partition) == nullptr) {
-      co_return make_error(ErrorCode::kDuplicateTable,
-                           R"(relation "{}" already exists, as a partition of table "{}")",
-                           partition.name, parent->name);
-    }
-  }
-  co_return Status();
-}
-
-Task<Status> list_partition_tables(Environment& environment, TableEditor& editor,
-                                   const QualifiedName& old_name) {
+Task<Status> list_partition_tables(Environment& environment, TableEditor& editor) {
   TableDefinition& definition = editor.edit_definition();
-  if (!std::exchange(definition.has_partition_tables, false)) co_return Status();
+  if (!definition.has_partition_tables) co_return Status();
+  const QualifiedName& parent_name = editor.get_name();
   for (std::size_t index = 0; index < editor.get_partitions().size(); ++index) {
-    const QualifiedName name{old_name.schema,
-                             std::string(editor.get_partitions().get_view(index).name)};
-    if (!name.name.starts_with(old_name.name)) continue;
-    CO_ASSIGN_OR_RETURN(const bool is_unused,
-                        co_await environment.get_transaction().lock_unused_name(name));
-    if (is_unused) definition.listed_partition_tables.insert(name.name);
+    const PartitionView partition = editor.get_partitions().get_view(index);
+    if (!is_partition_table(parent_name.name, definition, partition)) continue;
+    const TableName name{parent_name.schema, std::string(partition.name)};
+    const LockTarget target{LockKind::kRelation, {name.schema, name.name}};
+    CO_RETURN_IF_ERROR(co_await environment.get_transaction().get_locks().acquire_lock(
+        target, LockMode::kAccessExclusive));
+    // In format 3, another relation or partition table can hide it.
+    if (find_relation(environment.context, name) != nullptr) continue;
+    if (list_possible_parents(environment.context, name).size() > 1) {
+      CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(environment.context, name));
+      if (parent && parent->name != parent_name.name) continue;
+    }
+    definition.listed_partition_tables.insert(name.name);
   }
+  definition.has_partition_tables = false;
   co_return Status();
 }
 
@@ -166,7 +189,6 @@ Task<Status> execute(Environment& environment, const CreatePartition& statement)
   TableEditor editor = environment.make_editor(*parent);
   CO_RETURN_IF_ERROR(
       co_await add_partition_table(environment, editor, table->get_name(), statement.partition));
-  CO_RETURN_IF_ERROR(co_await check_partition_table_names(environment.context, editor));
   editor.finish();
   co_return Status();
 }
@@ -175,6 +197,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const AttachPartition& action) {
   CO_ASSIGN_OR_RETURN(const auto state, co_await environment.lock_owned_table(action.table));
   TableEditor table = environment.make_editor(*state);
+  CO_RETURN_IF_ERROR(co_await check_unused_identities(environment, table));
   CO_RETURN_IF_ERROR(
       co_await add_partition_table(environment, editor, table.get_name(), action.partition));
   const TableDefinition& parent = editor.get_definition();
@@ -184,6 +207,8 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
         co_await table.set_primary_key("", parent.get_column_names(parent.primary_key)));
   CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(action.table.name));
   CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, table));
+  CO_RETURN_IF_ERROR(co_await check_lost_defaults(environment, editor, table));
+  CO_RETURN_IF_ERROR(co_await move_owned_sequences(environment, table, editor));
   table.finish();
   const std::set<TableId> dropped{table.get_id()};
   co_return co_await drop_relations(environment, dropped, false);
@@ -195,7 +220,11 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   if (!action.table.schema.empty() && action.table.schema != name.schema)
     co_return make_undefined_table_error(action.table);
   CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(name.name));
-  editor.edit_definition().listed_partition_tables.erase(name.name);
+  const bool has_new_name = !is_partition_table(editor.get_name().name, editor.get_definition(),
+                                                editor.get_partitions().get_view(index));
+  if (has_new_name)
+    CO_RETURN_IF_ERROR(check_creator(*environment.context.authorization, name.schema));
+  editor.set_partition_table(index, false);
   // The transaction must know which names the parent has now.
   editor.finish();
   CO_RETURN_IF_ERROR(co_await editor.reserve_name(name.name, "", ""));
@@ -205,7 +234,10 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, table));
   table.finish();
   editor.drop_partition(index);
-  co_return Status();
+  if (!has_new_name) co_return Status();
+  // CREATE may have been revoked during the waits for the names.
+  CO_RETURN_IF_ERROR(co_await renew_context(environment.context));
+  co_return check_creator(*environment.context.authorization, name.schema);
 }
 
 Task<Status> execute(Environment& environment, const AttachIndex& statement) {

@@ -1,6 +1,7 @@
 #include <absl/random/random.h>
 
 #include "schema/object_identifier.h"
+#include "sql/ddl/expression_locks.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/ddl/type_uses.h"
 #include "sql/dialect/check_constraints.h"
@@ -11,6 +12,12 @@ namespace {
 
 /// Every version of a table stores the labels of its columns.
 constexpr std::size_t kMaxLabelCount = 2000;
+/// A domain stores the one that it is based on.
+constexpr std::size_t kMaxDomainDepth = 32;
+
+std::size_t count_domains(const ColumnDefinition& column) {
+  return column.domain == nullptr ? 0 : 1 + count_domains(column.domain->base.value());
+}
 
 /// Reports a name in use as PostgreSQL does for a type.
 template <typename T>
@@ -54,12 +61,12 @@ Task<Status> create_type(Environment& environment, const TableName& name, UserTy
   co_return Status();
 }
 
-Task<Status> add_domain_check(const Environment& environment, std::string_view domain_name,
+Task<Status> add_domain_check(Environment& environment, std::string_view domain_name,
                               UserType& domain, const Constraint& constraint) {
   const TableDefinition table = define_domain_table(domain);
   CO_ASSIGN_OR_RETURN(
       const CheckDefinition check,
-      co_await define_check(environment.context, domain_name, table, constraint.expression));
+      co_await define_locked_check(environment.context, domain_name, table, constraint.expression));
   const auto is_used = [&](const std::string& name) {
     return std::ranges::contains(domain.checks, name, &CheckDefinition::name);
   };
@@ -119,6 +126,9 @@ Task<Status> execute(Environment& environment, const CreateDomain& statement) {
   if (!is_column_type(column.type))
     co_return make_error(ErrorCode::kFeatureNotSupported, "a domain cannot have type {}",
                          column.type);
+  if (count_domains(column) >= kMaxDomainDepth)
+    co_return make_error(ErrorCode::kProgramLimitExceeded,
+                         "domains can be nested at most {} levels deep", kMaxDomainDepth);
   // It would not follow a renamed or dropped sequence.
   if (!list_sequence_names(column.default_expression).empty())
     co_return make_error(

@@ -42,6 +42,8 @@ void parse_assignment(QueryCursor& cursor, std::vector<Assignment>& assignments,
   const bool is_row = cursor.matches("(");
   const NameList columns = is_row ? parse_name_list(cursor)
                                   : cursor.arena.copy_range(std::array{cursor.take_identifier()});
+  if (cursor.matches("["))
+    throw_unsupported("an assignment to an array element", cursor.get_byte_position());
   cursor.expect("=");
   Expression value = parse_expression(cursor);
   if (!is_row) return assignments.push_back({columns[0], value});
@@ -223,11 +225,12 @@ Error convert_position_to_bytes(std::string_view sql, Error error) {
 
 }  // namespace
 
-Expression parse_stored_expression(std::string_view sql, Arena& arena) {
+Expression parse_stored_expression(std::string_view sql, Arena& arena, std::size_t* nesting_depth) {
   const std::vector<Token> tokens = get_or_throw(read_tokens(sql));
   QueryCursor cursor(sql, tokens, arena);
   const Expression expression = parse_expression(cursor);
   if (cursor.peek().kind != TokenKind::kEnd) cursor.throw_syntax_error();
+  if (nesting_depth != nullptr) *nesting_depth = cursor.get_max_depth();
   return expression;
 }
 

@@ -97,8 +97,19 @@ class ChangePrinter {
   void print_insert() {
     const BoundFrom& item = *change_.from[0];
     PrintedSource& source = printer_.sources[item.source];
-    source = make_source(print_query(*item.subquery, printer_), printer_);
+    const bool is_order_used = change_.on_conflict || !change_.returning.empty() ||
+                               std::ranges::any_of(change_.actions[0].new_row, [](Bound value) {
+                                 return value->flags.is_volatile;
+                               });
+    source = make_source(print_query(*item.subquery, printer_,
+                                     is_order_used ? QueryUse::kRows : QueryUse::kUnorderedRows),
+                         printer_);
     source_sql_ = std::move(source.sql);
+    // The join that implements a subquery reorders the rows.
+    if (std::ranges::any_of(change_.returning, [](const BoundOutput& output) {
+          return output.expression->flags.has_subquery;
+        }))
+      row_number_ = {{"row_number() OVER ()", kBigintType}};
     new_row_ = print_new_row(change_.actions[0]);
     source.columns.clear();
   }
@@ -201,12 +212,15 @@ class ChangePrinter {
     nest_source();
     // Clients match the returned rows to the proposed ones by position, and the join reorders them.
     if (change_.returning.empty()) row_number_.clear();
-    printer_.sources[change_.excluded_source].columns = new_row_;
     source_sql_ += fmt::format(" LEFT JOIN {} ON true", print_target());
     for (const std::size_t index : change_.conflict_columns) {
       source_sql_ += fmt::format(" AND {} = {}{}", get_stored_row()[index].sql, new_row_[index].sql,
                                  restrict_to_proposed_values(index));
     }
+    // DuckDB moves no filter below the projection of a volatile value.
+    row_id_ = {make_sql(kBigintType, "pg_record_conflict({})", row_id_[0].sql)};
+    nest_source();
+    printer_.sources[change_.excluded_source].columns = new_row_;
     return std::exchange(choice_, {})[0].sql;
   }
 
