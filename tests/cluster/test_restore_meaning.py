@@ -217,3 +217,53 @@ def test_sequence_of_a_replaced_column_is_dropped(writer):
     writer.execute("DROP TABLE notes; CREATE TABLE notes (body text, number serial)")
     writer.execute(f"RESTORE TABLE notes {past}")
     assert fetch_value(writer, "SELECT to_regclass('notes_number_seq')") is None
+
+
+@pytest.mark.parametrize(
+    "creation",
+    [
+        "CREATE TABLE t (id serial)",
+        "CREATE SEQUENCE t_id_seq; CREATE TABLE t (id int DEFAULT nextval('t_id_seq'))",
+        "CREATE SEQUENCE t_id_seq; CREATE TABLE t (id int)",
+    ],
+)
+def test_sequence_outlives_a_newer_owning_column(writer, creation):
+    past = commit(writer, creation)
+    writer.execute("ALTER TABLE t ADD number bigint; ALTER SEQUENCE t_id_seq OWNED BY t.number")
+    writer.execute(f"ALTER TABLE t DROP id; SELECT nextval('t_id_seq'); RESTORE TABLE t {past}")
+    assert fetch_value(writer, "SELECT nextval('t_id_seq')") == 2
+
+
+def test_unowned_sequence_skips_the_restored_values(writer):
+    past = commit(
+        writer,
+        """CREATE SEQUENCE ids; CREATE TABLE lines (month int, id int DEFAULT nextval('ids'));
+        INSERT INTO lines (month) VALUES (1)""",
+    )
+    writer.execute("TRUNCATE lines; ALTER SEQUENCE ids RESTART")
+    writer.execute(f"RESTORE TABLE lines {past}")
+    assert min(insert_ids(writer)) > 1
+
+
+@pytest.mark.parametrize("base", ["TYPE base AS ENUM ('a', 'b')", "DOMAIN base AS text"])
+def test_recreated_domain_can_have_a_recreated_base(writer, base):
+    creation = f"CREATE {base}; CREATE DOMAIN status AS base CHECK (VALUE < 'b')"
+    past = commit(writer, f"{creation}; CREATE TABLE t (state status); INSERT INTO t VALUES ('a')")
+    removal = f"DROP TABLE t; DROP DOMAIN status; DROP {base.split()[0]} base"
+    if "ENUM" in base:
+        reordered = creation.replace("'a', 'b'", "'b', 'a'")
+        with expect_error("42704"):
+            writer.execute(f"{removal}; {reordered}; RESTORE TABLE t {past}")
+    writer.execute(f"{removal}; {creation}; RESTORE TABLE t {past}")
+    assert fetch_value(writer, "SELECT state::text FROM t") == "a"
+
+
+@pytest.mark.parametrize("constraint", ["CHECK (id > 0)", "UNIQUE (id)", "PRIMARY KEY (id)"])
+def test_constraint_with_the_name_of_a_foreign_key_is_refused(writer, constraint):
+    past = commit(writer, f"CREATE TABLE t (id int, CONSTRAINT valid {constraint})")
+    writer.execute(
+        """CREATE TABLE parent (id int PRIMARY KEY);
+        ALTER TABLE t DROP CONSTRAINT valid, ADD CONSTRAINT valid FOREIGN KEY (id) REFERENCES parent"""
+    )
+    with expect_error("42710"):
+        writer.execute(f"RESTORE TABLE t {past}")
