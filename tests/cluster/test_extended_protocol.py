@@ -24,6 +24,11 @@ SELECT = "SELECT id FROM t ORDER BY id"
 COPY = "COPY t FROM STDIN"
 BEGIN = make_query("BEGIN")
 SCRIPTS = {
+    "execute_of_a_held_cursor": [
+        *[BEGIN, make_query(f"DECLARE held CURSOR WITH HOLD FOR {SELECT}")],
+        *[make_describe(b"P", "held"), make_execute("held", 1), SYNC, make_query("COMMIT")],
+        *[make_execute("held", 1), SYNC, make_execute("held"), make_close(b"P", "held"), SYNC],
+    ],
     "error_skips_to_sync": [
         *make_run("INSERT INTO t VALUES (4)"),
         *make_run("INSERT INTO t VALUES (1)"),

@@ -28,6 +28,7 @@ class HeldCursor final : public SessionPortal {
   HeldCursor(SessionState& session, std::shared_ptr<SessionPortal> query)
       : session_(session), query_(std::move(query)) {
     is_holdable = true;
+    label = query_->label;
     memory_size = query_->memory_size;
     memory_.set_account(session.memory);
   }
