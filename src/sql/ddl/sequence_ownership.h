@@ -35,11 +35,6 @@ Task<Status> drop_unused_sequences(Environment& environment, TableEditor& table,
 Task<Status> rename_sequence_in_defaults(Environment& environment, const QualifiedName& old_name,
                                          const QualifiedName& new_name);
 
-/// Follows `TableEditor::restore_table` from `past`, a table of `past_snapshot`. `table` exists. It
-/// keeps its former sequences that still exist, and gets a copy of each other one.
-Task<Status> restore_owned_sequences(Environment& environment, TableEditor& table,
-                                     const TableState& past, const CatalogSnapshot& past_snapshot);
-
 /// Precedes the drop of `table`, which has become a partition of `parent` and has its columns.
 /// Gives `parent` the sequences that `table` owns, except those of identity columns.
 Task<Status> move_owned_sequences(Environment& environment, const TableEditor& table,
