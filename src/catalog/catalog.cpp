@@ -54,10 +54,25 @@ Task<bool> Catalog::wait_for_lsn(Lsn lsn, Deadline deadline) {
   }
 }
 
+std::shared_ptr<const Lsn> Catalog::pin_history() {
+  const std::scoped_lock lock(mutex_);
+  const Lsn lsn{std::max<std::uint64_t>(snapshot_->get_lsn().value, 1) - 1};
+  std::shared_ptr<const Lsn> pin = history_pins_.empty() ? nullptr : history_pins_.back().lock();
+  if (pin && *pin == lsn) return pin;
+  pin = std::make_shared<const Lsn>(lsn);
+  history_pins_.push_back(pin);
+  return pin;
+}
+
 Lsn Catalog::get_oldest_pinned_lsn() {
   const std::scoped_lock lock(mutex_);
   std::erase_if(earlier_snapshots_, [](const auto& entry) { return entry.second.expired(); });
-  return earlier_snapshots_.empty() ? snapshot_->get_lsn() : earlier_snapshots_.front().first;
+  std::erase_if(history_pins_, [](const auto& pin) { return pin.expired(); });
+  Lsn lsn = earlier_snapshots_.empty() ? snapshot_->get_lsn() : earlier_snapshots_.front().first;
+  for (const std::weak_ptr<const Lsn>& weak_pin : history_pins_) {
+    if (const std::shared_ptr<const Lsn> pin = weak_pin.lock()) lsn = std::min(lsn, *pin);
+  }
+  return lsn;
 }
 
 void Catalog::release_replaced_versions() {

@@ -31,7 +31,11 @@ class Catalog {
   /// Returns false if `deadline` expires before the snapshot reaches `lsn`.
   Task<bool> wait_for_lsn(Lsn lsn, Deadline deadline);
 
-  /// The position of the oldest snapshot that is still in use.
+  /// A record of the history makes garbage without a new position, so a reader of former versions
+  /// must pin one before the present. The result does that until it is destroyed.
+  std::shared_ptr<const Lsn> pin_history();
+
+  /// The position of the oldest snapshot that is still in use, or of `pin_history`.
   Lsn get_oldest_pinned_lsn();
 
   /// Frees the memory of replaced versions that no snapshot in use names.
@@ -60,6 +64,7 @@ class Catalog {
   /// Set when `snapshot_` is replaced.
   std::shared_ptr<Event> replaced_ = std::make_shared<Event>();
   std::deque<std::pair<Lsn, std::weak_ptr<const CatalogSnapshot>>> earlier_snapshots_;
+  std::deque<std::weak_ptr<const Lsn>> history_pins_;
   /// With the commit that replaced each.
   std::deque<std::pair<Lsn, Extent>> replaced_versions_;
 };

@@ -22,14 +22,18 @@ Task<> HistoryKeeper::run_round() {
                                            "Failed attempts to store or expire the history");
   const Duration poll_interval = get_history_poll_interval(options_.retention);
   const bool was_primary = replication_.get_role() == ServerRole::kPrimary;
-  const bool has_request = co_await purge_requested_->wait(make_deadline(poll_interval));
+  if (!poll_deadline_ || !was_primary) poll_deadline_ = make_deadline(poll_interval);
+  const bool has_request = co_await purge_requested_->wait(*poll_deadline_);
   if (has_request) {
     const QueuedPurge purge = std::move(purge_requests_.front());
     purge_requests_.pop_front();
     if (purge_requests_.empty()) purge_requested_ = std::make_shared<Event>();
     auto result = co_await run_purge(purge.request);
     purge.result.set(std::move(result));
-  } else if (was_primary) {
+  }
+  const bool has_waited = !has_request || Clock::now() >= *poll_deadline_;
+  if (has_waited) poll_deadline_.reset();
+  if (has_waited && was_primary) {
     waited_time_ += poll_interval;
     if (damage_duration_) *damage_duration_ += poll_interval;
   }

@@ -73,6 +73,8 @@ class HistoryKeeper {
   Duration waited_time_{};
   /// The waits since a release first met the damage that still prevents it.
   std::optional<Duration> damage_duration_;
+  /// A purge interrupts the wait, and must not start it again.
+  std::optional<Deadline> poll_deadline_;
   TimePoint next_warning_time_;
   std::deque<QueuedPurge> purge_requests_;
   std::shared_ptr<Event> purge_requested_ = std::make_shared<Event>();

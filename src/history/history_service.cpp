@@ -4,6 +4,7 @@
 
 #include "common/assertion.h"
 #include "common/interruptible_wait.h"
+#include "common/memory_budget.h"
 #include "history/history_keeper.h"
 #include "history/history_reader.h"
 
@@ -18,6 +19,17 @@ HistoryReader make_cached_history_reader(const Catalog& catalog, const Interrupt
     return cache.read_extent(object.get_extent(), {RequestClass::kScan});
   };
   return {load_object, catalog};
+}
+
+std::size_t estimate_memory_size(const CatalogSnapshot& snapshot) {
+  // With the slots of the hash tables, which are up to half empty.
+  constexpr std::size_t kNameSize = 3 * sizeof(QualifiedName);
+  std::size_t size = sizeof(snapshot);
+  for (const TableEntry* entry : snapshot.list_tables()) {
+    size += sizeof(*entry) + 2 * kNameSize + 2 * entry->name.name.size();
+    for (const std::string& name : entry->index_names) size += kNameSize + 2 * name.size();
+  }
+  return size;
 }
 
 Task<> run_keeper(HistoryKeeper& keeper) {
@@ -54,6 +66,11 @@ std::unexpected<Error> make_range_error(const HistoryReader& reader, HistoryPosi
 
 }  // namespace
 
+struct HistoryService::UsedSnapshot {
+  std::shared_ptr<const CatalogSnapshot> snapshot;
+  MemoryReservation memory{"the tables of an AS OF position"};
+};
+
 absl::Time read_wall_clock() { return absl::FromChrono(std::chrono::system_clock::now()); }
 
 HistoryService::HistoryService(Catalog& catalog, ReplicationStatus& replication,
@@ -66,8 +83,10 @@ HistoryService::HistoryService(Catalog& catalog, ReplicationStatus& replication,
 }
 
 Task<Result<std::shared_ptr<const CatalogSnapshot>>> HistoryService::load_snapshot(
-    HistoryPosition position, Duration replay_timeout, const Interruption& interruption) {
-  return await_on(executor_, resolve_position(position, make_deadline(replay_timeout)),
+    HistoryPosition position, Duration replay_timeout, const Interruption& interruption,
+    std::shared_ptr<MemoryAccount> account) {
+  return await_on(executor_,
+                  resolve_position(position, make_deadline(replay_timeout), std::move(account)),
                   interruption);
 }
 
@@ -111,11 +130,12 @@ Task<Status> HistoryService::wait_for_replay(HistoryPosition position, Deadline 
 }
 
 Task<Result<std::shared_ptr<const CatalogSnapshot>>> HistoryService::resolve_position(
-    HistoryPosition position, Deadline replay_deadline) {
+    HistoryPosition position, Deadline replay_deadline, std::shared_ptr<MemoryAccount> account) {
   const auto* time = std::get_if<absl::Time>(&position);
   // now() comes from an interpolated clock, which can be slightly ahead.
   const bool is_future_time = time != nullptr && *time > read_wall_clock() + absl::Milliseconds(1);
   if (!is_future_time) CO_RETURN_IF_ERROR(co_await wait_for_replay(position, replay_deadline));
+  std::shared_ptr<const Lsn> pin = catalog_.pin_history();
   const HistoryReader reader = make_cached_history_reader(catalog_, nullptr);
   if (is_future_time) co_return make_range_error(reader, position, true);
   std::optional<Lsn> lsn;
@@ -127,15 +147,32 @@ Task<Result<std::shared_ptr<const CatalogSnapshot>>> HistoryService::resolve_pos
   const Lsn last_lsn = reader.get_snapshot().get_lsn();
   if (lsn > last_lsn || lsn == Lsn() || lsn < std::min(reader.get_state().horizon_lsn, last_lsn))
     co_return make_range_error(reader, position, lsn > last_lsn);
-  const auto cached = std::ranges::find(snapshots_, *lsn, &CatalogSnapshot::get_lsn);
+  CO_ASSIGN_OR_RETURN(auto used, co_await acquire_snapshot(reader, *lsn, std::move(account)));
+  const CatalogSnapshot* snapshot = used->snapshot.get();
+  auto holder =
+      std::make_shared<std::pair<decltype(used), decltype(pin)>>(std::move(used), std::move(pin));
+  co_return std::shared_ptr<const CatalogSnapshot>(std::move(holder), snapshot);
+}
+
+Task<Result<std::shared_ptr<const HistoryService::UsedSnapshot>>> HistoryService::acquire_snapshot(
+    const HistoryReader& reader, Lsn lsn, std::shared_ptr<MemoryAccount> account) {
+  std::erase_if(used_snapshots_, [](const auto& entry) { return entry.second.expired(); });
+  if (auto used = used_snapshots_[lsn].lock()) co_return used;
+  const auto cached = std::ranges::find(
+      snapshots_, lsn, [](const CachedSnapshot& entry) { return entry.snapshot->get_lsn(); });
   if (cached != snapshots_.end()) {
     std::rotate(snapshots_.begin(), cached, cached + 1);
   } else {
-    CO_ASSIGN_OR_RETURN(CatalogSnapshot snapshot, co_await reader.load_snapshot(*lsn));
-    snapshots_.push_front(std::make_shared<CatalogSnapshot>(std::move(snapshot)));
+    CO_ASSIGN_OR_RETURN(CatalogSnapshot snapshot, co_await reader.load_snapshot(lsn));
+    const std::size_t memory_size = estimate_memory_size(snapshot);
+    snapshots_.emplace_front(std::make_shared<CatalogSnapshot>(std::move(snapshot)), memory_size);
     if (snapshots_.size() > kMaxCachedSnapshotCount) snapshots_.pop_back();
   }
-  co_return snapshots_.front();
+  const auto used = std::make_shared<UsedSnapshot>(snapshots_.front().snapshot);
+  used->memory.set_account(std::move(account));
+  CO_RETURN_IF_ERROR(used->memory.resize(snapshots_.front().memory_size));
+  used_snapshots_[lsn] = used;
+  co_return used;
 }
 
 }  // namespace fenceline

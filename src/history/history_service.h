@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <variant>
 #include <vector>
@@ -16,6 +17,8 @@ namespace fenceline {
 class Catalog;
 class CatalogSnapshot;
 class HistoryKeeper;
+class HistoryReader;
+class MemoryAccount;
 class ReplicationStatus;
 struct CommitScan;
 
@@ -31,10 +34,13 @@ class HistoryService {
                  Executor executor);
 
   /// Returns the tables at `position`, after this server has replayed it. No entry belongs to a
-  /// snapshot of `Catalog`. Errors: kInvalidParameterValue, which names the available range;
-  /// kSerializationFailure; kQueryCanceled.
+  /// snapshot of `Catalog`, but the result defers collection like one. Errors:
+  /// kInvalidParameterValue, which names the available range; kSerializationFailure;
+  /// kQueryCanceled; kOutOfMemory. It charges `account`, unless another statement already uses the
+  /// snapshot.
   Task<Result<std::shared_ptr<const CatalogSnapshot>>> load_snapshot(
-      HistoryPosition position, Duration replay_timeout, const Interruption& interruption);
+      HistoryPosition position, Duration replay_timeout, const Interruption& interruption,
+      std::shared_ptr<MemoryAccount> account);
 
   /// See `HistoryReader::scan_commits`. The functions of `scan` run while the caller is suspended.
   Task<Status> scan_commits(const CommitScan& scan, const Interruption& interruption);
@@ -43,8 +49,16 @@ class HistoryService {
   Task<Result<PurgeReport>> purge_history(PurgeRequest request, const Interruption& interruption);
 
  private:
-  Task<Result<std::shared_ptr<const CatalogSnapshot>>> resolve_position(HistoryPosition position,
-                                                                        Deadline replay_deadline);
+  struct CachedSnapshot {
+    std::shared_ptr<const CatalogSnapshot> snapshot;
+    std::size_t memory_size = 0;
+  };
+  struct UsedSnapshot;
+
+  Task<Result<std::shared_ptr<const CatalogSnapshot>>> resolve_position(
+      HistoryPosition position, Deadline replay_deadline, std::shared_ptr<MemoryAccount> account);
+  Task<Result<std::shared_ptr<const UsedSnapshot>>> acquire_snapshot(
+      const HistoryReader& reader, Lsn lsn, std::shared_ptr<MemoryAccount> account);
   Task<Status> wait_for_replay(HistoryPosition position, Deadline deadline);
 
   Catalog& catalog_;
@@ -54,7 +68,8 @@ class HistoryService {
   /// This server has each commit that was acknowledged before this time.
   absl::Time replayed_time_;
   /// The most recently used first.
-  std::deque<std::shared_ptr<const CatalogSnapshot>> snapshots_;
+  std::deque<CachedSnapshot> snapshots_;
+  std::map<Lsn, std::weak_ptr<const UsedSnapshot>> used_snapshots_;
 };
 
 absl::Time read_wall_clock();

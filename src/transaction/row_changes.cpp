@@ -355,6 +355,11 @@ Task<Status> RowChanges::compact_loaded_indexes() {
 
 Task<Status> RowChanges::finish() {
   if (partitions_.empty() && locked_partitions_.empty()) co_return Status();
+  for (const auto& [index, ordinals] : deleted_rows_) {
+    const PartitionView partition = version_.partitions.get_view(index);
+    if (ordinals.size() == partition.content.row_count && buffer_->partitions.empty() && !sorter_)
+      transaction_.get_recorder().record_removal({entry_.id, std::string(partition.name)});
+  }
   CO_ASSIGN_OR_RETURN(const bool is_by_key, co_await choose_pending_rows());
   if (is_by_key) {
     const TableState table{entry_, std::make_shared<TableVersion>(version_)};

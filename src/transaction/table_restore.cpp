@@ -90,6 +90,25 @@ bool is_recomputed(const ColumnDefinition& column, TableId table, const TableSta
   return get_rewrite_id(column, table) != get_rewrite_id(*past_column, past.entry.id);
 }
 
+/// Today's foreign keys can have taken the names of the restored constraints.
+Status check_key_names(const TableDefinition& table, std::string_view table_name) {
+  for (const ForeignKeyDefinition& key : table.foreign_keys) {
+    const auto is_namesake = [&](const IndexDefinition& index) {
+      return index.kind == IndexKind::kUniqueConstraint && index.name == key.name;
+    };
+    if (key.name == table.primary_key_name || std::ranges::any_of(table.indexes, is_namesake) ||
+        std::ranges::contains(table.checks, key.name, &CheckDefinition::name) ||
+        std::ranges::contains(table.columns, key.name, &ColumnDefinition::not_null_name)) {
+      return make_error(
+          ErrorCode::kDuplicateObject,
+          "cannot restore constraint \"{}\" of table \"{}\", because a foreign key has "
+          "its name; rename that key first",
+          key.name, table_name);
+    }
+  }
+  return {};
+}
+
 bool have_same_objects(const ContentView& left, const ContentView& right) {
   const auto left_objects = list_content_objects(left);
   const auto right_objects = list_content_objects(right);
@@ -162,6 +181,7 @@ Task<Status> TableEditor::restore_table(const TableState& past, Lsn lsn) {
   }
   // The former ones may refer to tables and columns that no longer exist.
   definition_.foreign_keys = current.foreign_keys;
+  CO_RETURN_IF_ERROR(check_key_names(definition_, entry_.name.name));
   // Not earlier, because an installation rewrites the manifests if the definitions differ.
   definition_.next_column_id = std::max(definition_.next_column_id, current.next_column_id);
   co_return Status();

@@ -263,7 +263,8 @@ def test_constraint_with_the_name_of_a_foreign_key_is_refused(writer, constraint
     past = commit(writer, f"CREATE TABLE t (id int, CONSTRAINT valid {constraint})")
     writer.execute(
         """CREATE TABLE parent (id int PRIMARY KEY);
-        ALTER TABLE t DROP CONSTRAINT valid, ADD CONSTRAINT valid FOREIGN KEY (id) REFERENCES parent"""
+        ALTER TABLE t DROP CONSTRAINT valid,
+            ADD CONSTRAINT valid FOREIGN KEY (id) REFERENCES parent"""
     )
     with expect_error("42710"):
         writer.execute(f"RESTORE TABLE t {past}")

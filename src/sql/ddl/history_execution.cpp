@@ -122,6 +122,13 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
       co_await load_past_tables(context, environment.planner, statement.as_of, no_parameters));
   const TableName past_name{statement.name.schema, statement.name.name, statement.as_of};
   CO_ASSIGN_OR_RETURN(const TableEntry* const entry, resolve_table(context, past_name));
+  CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, past_name));
+  if (parent) {
+    co_return make_error(
+        ErrorCode::kWrongObjectType,
+        "\"{0}\" was a partition at that position; use RESTORE TABLE {1} PARTITION {0}",
+        statement.name.name, parent->name);
+  }
   const CatalogSnapshot& past_snapshot = *context.past_tables->find_snapshot(past_name);
   const Lsn lsn = past_snapshot.get_lsn();
   CO_ASSIGN_OR_RETURN(const TableState past, co_await load_owned_version(context, *entry));

@@ -118,15 +118,18 @@ class SequenceRestore {
 
   Task<Status> restore_sequences() {
     CO_ASSIGN_OR_RETURN(unassigned_, co_await lock_owned_sequences(environment_, table_));
+    std::vector<TableState> kept_sequences;
     CO_ASSIGN_OR_RETURN(const std::vector<PastSequence> sequences, co_await load_past_sequences());
     std::vector<TableEntry> entries;
     for (const TableState& relation : unassigned_) entries.push_back(relation.entry);
     for (const PastSequence& sequence : sequences) {
       std::ranges::copy(list_sources(sequence), std::back_inserter(entries));
       // No other sequence may take one that still exists.
-      std::erase_if(unassigned_, [&](const TableState& relation) {
-        return relation.entry.id == sequence.relation.entry.id;
-      });
+      const auto same = std::ranges::find(unassigned_, sequence.relation.entry.id,
+                                          [](const TableState& state) { return state.entry.id; });
+      if (same == unassigned_.end()) continue;
+      if (!sequence.is_owned) kept_sequences.push_back(*same);
+      unassigned_.erase(same);
     }
     CO_ASSIGN_OR_RETURN(const SequenceHistory history,
                         co_await SequenceHistory::load_changes(context_, past_snapshot_, entries));
@@ -141,8 +144,9 @@ class SequenceRestore {
             return new_names.contains(name) ? new_names.at(name) : name;
           });
     }
-    co_return co_await drop_unused_sequences(environment_, table_, false,
-                                             reassign_other_sequences());
+    std::ranges::copy(kept_sequences, std::back_inserter(unassigned_));
+    CO_ASSIGN_OR_RETURN(const std::set<TableId> unused, co_await reassign_other_sequences());
+    co_return co_await drop_unused_sequences(environment_, table_, false, unused);
   }
 
  private:
@@ -290,8 +294,9 @@ class SequenceRestore {
     co_return name;
   }
 
-  /// Lets each of `unassigned_` follow its column. Returns those that have none.
-  std::set<TableId> reassign_other_sequences() {
+  /// Lets each of `unassigned_` follow its column. Returns those that have none, and are newer than
+  /// the restored version.
+  Task<Result<std::set<TableId>>> reassign_other_sequences() {
     std::set<TableId> unused_sequences;
     for (const TableState& relation : unassigned_) {
       const ColumnId id = get_sequence(relation).owning_column;
@@ -300,15 +305,22 @@ class SequenceRestore {
           owner == replaced_.columns.end()
               ? nullptr
               : find_counterpart(table_.get_definition(), *owner, is_same_table_);
-      if (column == nullptr) {
+      if (column != nullptr && column->id == id) continue;
+      if (column == nullptr && (past_snapshot_.find_table(relation.entry.id) == nullptr ||
+                                get_sequence(relation).is_identity)) {
         unused_sequences.insert(relation.entry.id);
-      } else if (column->id != id) {
-        TableEditor editor(environment_.get_transaction(), relation);
-        editor.edit_definition().sequence.value().owning_column = column->id;
-        editor.finish();
+        continue;
       }
+      // `skip_used_values` may have changed it.
+      CO_ASSIGN_OR_RETURN(const auto current,
+                          co_await lock_relation_by_id(context_, relation.entry.id));
+      TableEditor editor(environment_.get_transaction(), current.value());
+      SequenceDefinition& sequence = editor.edit_definition().sequence.value();
+      sequence.owning_column = column != nullptr ? column->id : ColumnId();
+      if (column == nullptr) sequence.owning_table = {};
+      editor.finish();
     }
-    return unused_sequences;
+    co_return unused_sequences;
   }
 
   Environment& environment_;

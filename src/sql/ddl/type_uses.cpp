@@ -23,8 +23,31 @@ Task<Result<const UserType*>> lock_used_type(Environment& environment, TableName
   co_return relation ? relation->version->definition->user_type : nullptr;
 }
 
+bool has_all_values(const UserType& type, const UserType& former);
+
+/// A nested type has another OID if it has been created again too.
+bool has_same_base(const UserType& type, const UserType& former) {
+  if (!type.base || !former.base) return type.base == former.base;
+  ColumnDefinition base = *former.base;
+  const auto adopt_type = [](const UserType*& nested, const UserType* current) {
+    if (nested && current &&
+        (nested->oid == current->oid ||
+         (nested->name == current->name && has_all_values(*current, *nested))))
+      nested = current;
+  };
+  adopt_type(base.domain, type.base->domain);
+  adopt_type(base.type.enum_type, type.base->type.enum_type);
+  if (base != *type.base) return false;
+  // No restore validates the constraints of a domain, so their labels must keep their order.
+  const UserType* const former_enum = former.base->type.enum_type;
+  if (former_enum == nullptr || former.checks.empty()) return true;
+  return std::ranges::is_sorted(former_enum->labels, {}, [&](const std::string& label) {
+    return std::ranges::find(base.type.enum_type->labels, label);
+  });
+}
+
 bool has_all_values(const UserType& type, const UserType& former) {
-  return type.base == former.base && type.checks == former.checks &&
+  return has_same_base(type, former) && type.checks == former.checks &&
          std::ranges::all_of(former.labels, [&](const std::string& label) {
            return std::ranges::contains(type.labels, label);
          });

@@ -75,9 +75,10 @@ Task<Status> load_past_tables(StatementContext& context, const StatementPlanner&
     co_return make_error(ErrorCode::kFeatureNotSupported, "this server has no history");
   PastTables::Snapshots snapshots;
   for (const auto& [text, position] : positions) {
-    CO_ASSIGN_OR_RETURN(snapshots[std::string(text)],
-                        co_await context.history->load_snapshot(
-                            position, context.settings->replay_timeout, *context.interruption));
+    CO_ASSIGN_OR_RETURN(
+        snapshots[std::string(text)],
+        co_await context.history->load_snapshot(position, context.settings->replay_timeout,
+                                                *context.interruption, context.memory));
   }
   context.past_tables =
       std::make_shared<PastTables>(std::move(snapshots), context.catalog->get_history());

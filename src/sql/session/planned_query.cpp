@@ -98,7 +98,15 @@ Task<Status> PlannedQuery::replace_plan(SessionState& session, const StatementCo
       }
     }
   }
-  if (plan && plan_ && (*plan)->get_parameter_types() != plan_->get_parameter_types()) {
+  const auto has_other_types = [&] {
+    return plan && plan_ && (*plan)->get_parameter_types() != plan_->get_parameter_types();
+  };
+  if (has_other_types() && may_have_as_of_clause_ && context.past_tables) {
+    // The statement was described from today's tables, so no retry would infer the former types.
+    const std::vector<DataType> described_types = plan_->get_parameter_types();
+    plan = co_await session.planner.plan_query(sql_, described_types, context);
+  }
+  if (has_other_types()) {
     has_outdated_types_ = true;
     co_return make_outdated_types_error();
   }

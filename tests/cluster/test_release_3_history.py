@@ -1,0 +1,46 @@
+"""The history of release 3 records no rewrite and no transfer of rows."""
+
+import psycopg
+import pytest
+from support.format_fixture import restore_fixture, start_candidate
+from support.format_migration import run_offline_command
+from support.programs import BIN_DIRECTORY
+from support.statements import expect_error
+from support.store_emulator import StoreEmulator
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.emulator
+
+
+@pytest.fixture
+def admin(tmp_path):
+    """`past` selects the position before the last changes of release 3."""
+    with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
+        restore_fixture("release_3", store)
+        with start_candidate(store, tmp_path / "server") as server:
+            server.wait_until_ready()
+            wait_until(lambda: "role=primary" in server.read_log())
+            with psycopg.connect(server.dsn, autocommit=True) as connection:
+                (lsn,) = connection.execute("SELECT lsn FROM positions").fetchone()
+                connection.past = f"FOR SYSTEM_VERSION AS OF {lsn}"
+                yield connection
+        run_offline_command(store, "verify")
+
+
+def test_partition_is_restored_only_without_a_rewrite(admin):
+    with expect_error("42804"):
+        admin.execute(f"RESTORE TABLE credits PARTITION m2 {admin.past}")
+    admin.execute(f"RESTORE TABLE refunds PARTITION m2 {admin.past}")
+    admin.execute(f"RESTORE TABLE payments PARTITION february {admin.past}")
+    assert admin.execute("SELECT count(*) FROM refunds").fetchone() == (20,)
+
+
+@pytest.mark.parametrize(
+    ("table", "source"), [("payments_3", "payments"), ("new_refunds", "refunds")]
+)
+def test_purge_reaches_the_source_of_a_transfer(admin, table, source):
+    admin.execute(f"VACUUM FULL {table}")
+    admin.execute(f"ALTER TABLE {table} PURGE HISTORY")
+    with expect_error("22023"):
+        admin.execute(f"SELECT * FROM {source} {admin.past}")
+    assert admin.execute(f"SELECT count(*) FROM credits {admin.past}").fetchone() == (40,)
