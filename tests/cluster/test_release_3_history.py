@@ -39,7 +39,7 @@ def test_partition_is_restored_only_without_a_rewrite(admin):
     ("table", "source"), [("payments_3", "payments"), ("new_refunds", "refunds")]
 )
 def test_purge_reaches_the_source_of_a_transfer(admin, table, source):
-    admin.execute(f"VACUUM FULL {table}")
+    admin.execute(f"VACUUM FULL {table}, {source}")
     admin.execute(f"ALTER TABLE {table} PURGE HISTORY")
     with expect_error("22023"):
         admin.execute(f"SELECT * FROM {source} {admin.past}")

@@ -41,7 +41,9 @@ std::vector<TableName> list_possible_parents(const StatementContext& context,
        name.schema.empty() ? get_search_schemas(context) : std::vector{name.schema}) {
     TableName parent = name;
     parent.schema = schema;
-    if (find_table(context, parent) != nullptr) break;
+    // In the past, a partition of that name precedes a table that has only taken it since.
+    const TableEntry* table = find_table(context, parent);
+    if (table != nullptr && table->name.name == name.name) break;
     if (const TableEntry* entry = find_relation(context, parent))
       parents.emplace_back(parent).name = entry->name.name;
     while (parent.name.size() > 1) {
