@@ -377,7 +377,7 @@ Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_
   CO_ASSIGN_OR_RETURN(PartitionContent adopted,
                       co_await writer.adopt_content(std::move(content), source));
   // A valid index stays valid. An unfinished one is left to the background.
-  const bool needs_build = needs_indexes_beyond(source);
+  const bool needs_build = lacks_finished_index(adopted);
   partitions_.set_content(index, std::move(adopted));
   CO_RETURN_IF_ERROR(add_table_subject(co_await check_installed_rows(index, source)));
   if (needs_build) CO_RETURN_IF_ERROR(co_await build_partition_indexes(index));
@@ -405,11 +405,9 @@ Task<Status> TableEditor::exchange_partition(std::size_t index, TableEditor& oth
   co_return Status();
 }
 
-bool TableEditor::needs_indexes_beyond(const TableDefinition& source) const {
-  const std::set<ColumnId> source_columns = source.get_indexed_columns();
+bool TableEditor::lacks_finished_index(const PartitionContent& content) const {
   return std::ranges::any_of(definition_.get_indexed_columns(), [&](ColumnId column) {
-    return !source_columns.contains(source.columns[definition_.get_column_index(column)].id) &&
-           is_index_finished(partitions_, column);
+    return !find_index(content.indexes, column) && is_index_finished(partitions_, column);
   });
 }
 

@@ -133,8 +133,8 @@ class TableEditor {
   Status add_table_subject(Status status) const;
   /// Discards the index objects of each column that the definition no longer indexes.
   void discard_dropped_indexes();
-  /// Whether `source` lacks an index that is finished in every partition of this table.
-  bool needs_indexes_beyond(const TableDefinition& source) const;
+  /// Whether `content` lacks an index that is finished in every partition of this table.
+  bool lacks_finished_index(const PartitionContent& content) const;
 
   Transaction& transaction_;
   TableEntry entry_;

@@ -71,7 +71,16 @@ void add_pandas_metadata(const json& pandas, WriterMetadata& metadata) {
   for (const json& index : pandas.value("index_columns", json::array())) {
     if (!index.is_object() || get_string(index, "/kind") != "range") continue;
     if (const std::string name = get_string(index, "/name"); !name.empty())
-      metadata.range_indexes.push_back({name, index.at("start"), index.at("step")});
+      metadata.range_indexes.push_back(
+          {name, index.at("start"), index.at("stop"), index.at("step")});
+  }
+}
+
+/// Throws json::exception. Spark stores an interval as a plain number of microseconds or months.
+void add_spark_metadata(const json& spark, WriterMetadata& metadata) {
+  for (const json& field : spark.value("fields", json::array())) {
+    if (const std::string type = get_string(field, "/type"); type.starts_with("interval"))
+      metadata.types_by_column[get_string(field, "/name")].encoded_type_name = type;
   }
 }
 
@@ -99,11 +108,15 @@ Result<WriterMetadata> read_writer_metadata(const parquet::FileMetaData& file) {
   WriterMetadata metadata;
   if (const auto schema = find_metadata_value(file, "ARROW:schema"))
     RETURN_IF_ERROR(add_arrow_schema(*schema, metadata));
-  try {
-    add_pandas_metadata(json::parse(find_metadata_value(file, "pandas").value_or("{}")), metadata);
-  } catch (const json::exception& error) {
-    return make_error(ErrorCode::kBadCopyFileFormat, "the metadata of pandas is malformed: {}",
-                      error.what());
+  for (const auto& [writer_name, key, add_metadata] :
+       {std::tuple{"pandas", "pandas", &add_pandas_metadata},
+        std::tuple{"Spark", "org.apache.spark.sql.parquet.row.metadata", &add_spark_metadata}}) {
+    try {
+      add_metadata(json::parse(find_metadata_value(file, key).value_or("{}")), metadata);
+    } catch (const json::exception& error) {
+      return make_error(ErrorCode::kBadCopyFileFormat, "the metadata of {} is malformed: {}",
+                        writer_name, error.what());
+    }
   }
   return metadata;
 }

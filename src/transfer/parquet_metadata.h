@@ -3,15 +3,17 @@
 #include <arrow/type_fwd.h>
 #include <parquet/metadata.h>
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "common/result.h"
+#include "schema/value.h"
 
 /// What the writer of a Parquet file recorded about its columns beyond their Parquet types: the
-/// key-value metadata `ARROW:schema` and `pandas`.
+/// key-value metadata of Arrow, pandas and Spark.
 namespace fenceline::transfer {
 
 struct OriginalType {
@@ -23,8 +25,14 @@ struct OriginalType {
 
 /// A column that pandas stores only in the metadata. Row `n` has the value `start + n * step`.
 struct RangeIndex {
+  Int128 get_row_count() const {
+    if (step == 0) return -1;
+    return std::max<Int128>(0, (Int128{stop} - start + step - (step > 0 ? 1 : -1)) / step);
+  }
+
   std::string name;
   std::int64_t start = 0;
+  std::int64_t stop = 0;
   std::int64_t step = 1;
 };
 

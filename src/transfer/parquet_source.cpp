@@ -142,6 +142,11 @@ Result<FieldType> resolve_field_type(parquet::ParquetFileReader& file, const arr
       return make_error(ErrorCode::kDatatypeMismatch, "has the type {}, not bytea", *type);
   }
   if (!original.encoded_type_name.empty()) return refuse_type(original.encoded_type_name);
+  // The text of a number or a date is valid input for these types, with another meaning.
+  if (const TypeId id = get_scalar_id(column.type);
+      (id == TypeId::kInterval || id == TypeId::kTime) && type->id != TypeId::kTime &&
+      !is_string_type(type->id))
+    return make_error(ErrorCode::kDatatypeMismatch, "has the type {}, not {}", *type, column.type);
   const bool is_int96 = leaf.physical_type() == parquet::Type::INT96;
   std::optional<std::string> time_zone = original.time_zone;
   if (is_int96) {
@@ -215,6 +220,13 @@ class ParquetSource final : public RowSource {
       if (column == nullptr || std::ranges::contains(mapping_.columns, *column) ||
           is_ignored_column(options_, index.name, names))
         continue;
+      if (index.get_row_count() != file.metadata()->num_rows()) {
+        return make_error(
+            ErrorCode::kBadCopyFileFormat,
+            "the file lacks the values of column {:?}: it has {} rows, but pandas recorded a range "
+            "of {} values for a whole frame; write the file with index=True",
+            index.name, file.metadata()->num_rows(), index.get_row_count());
+      }
       mapping_.columns.push_back(*column);
       range_indexes_.push_back(index);
     }

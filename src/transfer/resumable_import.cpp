@@ -185,6 +185,7 @@ Result<ImportSummary> import_in_batches(const ImportRequest& request,
   ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
   // On a replica, this fails at once.
   RETURN_IF_ERROR(client.execute("BEGIN READ WRITE; ROLLBACK"));
+  RETURN_IF_ERROR(client.check_listed_table(table));
   ASSIGN_OR_RETURN(ImportLedger ledger, ImportLedger::open(client, table));
   RETURN_IF_ERROR(ledger.remove_imported_objects(client, objects));
   BatchImport batches(request, ledger, objects,

@@ -217,6 +217,16 @@ Status SqlClient::create_staging_table(const std::string& quoted_name,
   return {};
 }
 
+Status SqlClient::check_listed_table(const std::string& quoted_name) {
+  ASSIGN_OR_RETURN(const auto rows, fetch_rows("SELECT to_regclass($1::text)", {quoted_name}));
+  if (!rows.at(0).at(0).empty()) return {};
+  RETURN_IF_ERROR(describe_query("SELECT 1 FROM " + quoted_name));
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "{} is a partition of a table that also has partitions of ADD PARTITION; pass "
+                    "that table as --table",
+                    quoted_name);
+}
+
 Result<std::vector<TableColumn>> SqlClient::describe_table(const std::string& quoted_name) {
   const char* sql =
       "SELECT attname, atttypid, atttypmod, attnotnull FROM pg_catalog.pg_attribute "

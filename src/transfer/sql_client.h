@@ -50,6 +50,9 @@ class SqlClient {
   /// commit the process ignores such signals, so that its exit status is the outcome.
   /// Errors: kCommitOutcomeUnknown if the transaction may have committed.
   [[nodiscard]] Status commit();
+  /// Fails if the catalogs lack the table. They also lack the partition tables of a parent that has
+  /// other partitions.
+  [[nodiscard]] Status check_listed_table(const std::string& quoted_name);
   Result<std::vector<TableColumn>> describe_table(const std::string& quoted_name);
   /// Returns the result columns of the query `sql`. A type that is not built in is `DataType()`.
   Result<std::vector<TableColumn>> describe_query(const std::string& sql);

@@ -66,9 +66,10 @@ Result<std::vector<std::string>> fetch_copied_column_names(const std::string& ds
   return fields | std::views::transform(&CsvField::text) | std::ranges::to<std::vector>();
 }
 
-/// Under `fenceline.as_of`, the catalogs still describe today's columns and types.
-Result<CopySource> describe_past_table(SqlClient& client, const std::string& dsn,
-                                       const std::string& table) {
+/// Uses no catalog. Those describe today's columns under `fenceline.as_of`, and omit the partition
+/// tables of a parent that has other partitions.
+Result<CopySource> describe_by_query(SqlClient& client, const std::string& dsn,
+                                     const std::string& table) {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, fetch_copied_column_names(dsn, table));
   auto expressions =
       names | std::views::transform(quote_identifier) | std::ranges::to<std::vector>();
@@ -89,8 +90,12 @@ Result<CopySource> describe_past_table(SqlClient& client, const std::string& dsn
 Result<CopySource> pin_columns(SqlClient& client, const std::string& dsn,
                                const std::string& table) {
   RETURN_IF_ERROR(client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ"));
-  ASSIGN_OR_RETURN(const auto position, client.fetch_rows("SHOW fenceline.as_of", {}));
-  if (!position.at(0).at(0).empty()) return describe_past_table(client, dsn, table);
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      client.fetch_rows(
+          "SELECT current_setting('fenceline.as_of') = '' AND to_regclass($1::text) IS NOT NULL",
+          {table}));
+  if (rows.at(0).at(0) != "t") return describe_by_query(client, dsn, table);
   ASSIGN_OR_RETURN(std::vector<TableColumn> columns, client.describe_table(table));
   return CopySource{table, std::move(columns)};
 }

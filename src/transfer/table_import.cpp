@@ -51,6 +51,7 @@ Result<ImportSummary> import_in_one_transaction(const ImportRequest& request,
                                                 std::span<const ObjectInput> objects = {}) {
   ASSIGN_OR_RETURN(SqlClient client, SqlClient::connect(request.dsn));
   const std::string table = quote_table_name(request.table);
+  RETURN_IF_ERROR(client.check_listed_table(table));
   const bool replaces_partition = !request.partition.empty();
   std::string target = table;
   std::optional<ImportLedger> ledger;

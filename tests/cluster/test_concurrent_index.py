@@ -5,6 +5,7 @@ from contextlib import closing, contextmanager
 
 import psycopg
 import pytest
+from support.programs import run_reference_program
 from support.store_emulator import BUCKET, create_s3_client
 from support.transaction_waits import count_transaction_waits
 from support.waiting import wait_until
@@ -156,6 +157,35 @@ def test_exchange_leaves_an_unfinished_index_to_the_build(start_index_cluster):
             assert not is_index_valid(writer)
         build.result()
         check_lookups(writer)
+
+
+def test_exchange_builds_the_index_that_the_other_table_has_not_finished(start_index_cluster):
+    cluster = start_index_cluster()
+    create_lines(cluster)
+    with cluster.connect() as writer, cluster.connect() as builder, ThreadPoolExecutor() as pool:
+        writer.execute("CREATE INDEX staging_code ON staging (code)")
+        hold = cluster.store.add_fault("hold_before", method="PUT", key="*.index")
+        build = pool.submit(builder.execute, CREATE)
+        wait_until(lambda: cluster.store.get_fault(hold)["held"])
+        with writer.transaction():
+            # The lock keeps the build from installing its step.
+            writer.execute("LOCK lines")
+            cluster.store.remove_fault(hold)
+            writer.execute(EXCHANGE)
+            sql = "SELECT indisvalid FROM pg_index WHERE indexrelid = 'staging_code'::regclass"
+            assert writer.execute(sql).fetchone() == (True,)
+        build.result()
+
+
+def test_dump_has_an_unfinished_index(start_index_cluster):
+    cluster = start_index_cluster()
+    create_lines(cluster)
+    with cluster.connect() as reader, hold_build(cluster, "*.index", "PUT") as (_, build):
+        for _ in range(2):
+            dump = run_reference_program("pg_dump", "--schema-only", cluster.get_dsn())
+            assert "CREATE INDEX lines_code" in dump
+            assert not is_index_valid(reader)
+    build.result()
 
 
 def test_build_shows_its_progress_and_resumes_after_a_takeover(start_index_cluster):

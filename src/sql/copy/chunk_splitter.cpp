@@ -74,7 +74,8 @@ bool ChunkSplitter::is_header_extension_incomplete() const {
 Status ChunkSplitter::remove_preamble() {
   if (std::exchange(is_preamble_removed_, true)) return {};
   if (format_.encoding != CopyEncoding::kBinary) {
-    if (buffer_.starts_with(kByteOrderMark)) buffer_.erase(0, kByteOrderMark.size());
+    if (!format_.keeps_byte_order_mark && buffer_.starts_with(kByteOrderMark))
+      buffer_.erase(0, kByteOrderMark.size());
     return {};
   }
   if (buffer_.size() < kBinaryHeaderSize || !buffer_.starts_with(kBinaryCopySignature)) {

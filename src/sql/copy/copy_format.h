@@ -39,6 +39,8 @@ struct CopyFormat {
   std::string null_text = "\\N";
   std::vector<CopyColumn> columns;
   FormatOptions value_options;
+  /// Whether a leading U+FEFF is a character of the first value, as in PostgreSQL.
+  bool keeps_byte_order_mark = false;
 };
 
 /// Returns the index in `table` of each column that `statement` transfers.

@@ -79,6 +79,10 @@ Task<Status> CopyInput::start(const CopyStatement& statement, std::string_view p
       format.columns[*field_index].is_nullable = definition_->columns[index].is_nullable;
     }
   }
+  // A dump turns this parameter off. Its rows have no byte order mark, and U+FEFF is not escaped.
+  const auto& parameters = context_.settings->text_values;
+  if (const auto entry = parameters.find("check_function_bodies"); entry != parameters.end())
+    format.keeps_byte_order_mark = format.encoding == CopyEncoding::kText && entry->second == "off";
   format_ = std::make_shared<const CopyFormat>(std::move(format));
   chunk_size_ = choose_chunk_size(columns);
   splitter_.emplace(*format_, chunk_size_);

@@ -29,6 +29,9 @@ struct ScanSource {
   std::shared_ptr<const TableVersion> table;
   RowBatch view_rows;
   MemoryReservation view_memory{"a system view"};
+  /// Null unless `SystemView::add_partition_rows` adds to `view_rows`.
+  const SystemView* view = nullptr;
+  std::size_t partition_row_estimate = 0;
 };
 
 /// What our DuckDB functions can see of the statement that calls them. Immutable while it runs,

@@ -12,6 +12,7 @@
 #include "sql/engine/catalog/catalog_context.h"
 #include "sql/engine/catalog/history_view.h"
 #include "sql/engine/catalog/sequence_catalogs.h"
+#include "sql/engine/catalog/view_source.h"
 #include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/duckdb_errors.h"
 #include "sql/engine/duckdb_instance.h"
@@ -60,28 +61,6 @@ Result<std::vector<duckdb::Value>> convert_parameters(std::span<const DataType> 
     return std::unexpected(translate_exception(duckdb::ErrorData(exception)));
   }
   return values;
-}
-
-ScanSource open_view(const ExecutionState& state, const SystemView& view) {
-  ScanSource source{view.name.name};
-  for (const ResultColumn& column : view.columns) source.column_types.push_back(column.type);
-  const auto compute_rows = [&] {
-    ViewRows rows(view);
-    if (view.add_rows != nullptr) view.add_rows(state, rows);
-    return std::move(rows).take_rows();
-  };
-  if (view.lifetime == RowLifetime::kStatement) {
-    source.view_rows = compute_rows();
-    return source;
-  }
-  source.view_rows = state.objects->definition_rows->get_rows(view, compute_rows);
-  if (view.update_rows != nullptr) {
-    source.view_rows = state.summaries->view_rows.get_rows(view, [&] {
-      view.update_rows(state, view, source.view_rows);
-      return source.view_rows;
-    });
-  }
-  return source;
 }
 
 /// Returns nothing unless `statement` requires one string in `column`.
@@ -135,6 +114,25 @@ Task<Result<ScanSource>> open_table(const StatementContext& context, const Table
     source.table.reset();
   }
   co_return source;
+}
+
+/// Restricts `source` to the partition that `table` names, or applies its ONLY.
+Task<Status> select_partition(const StatementContext& context, const TableDependency& table,
+                              bool is_write_target, ScanSource& source) {
+  bool hides_partitions = true;
+  if (is_only_parent(*table.definition)) {
+    CO_ASSIGN_OR_RETURN(hides_partitions,
+                        co_await has_only_partition_tables(context, table.name, *source.table));
+  }
+  if (hides_partitions) {
+    source.table = hide_other_partitions(*source.table, *table.definition);
+  } else if (is_write_target) {
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "ONLY is not supported for changing or locking the rows of \"{}\", which "
+                         "has partitions that are not tables",
+                         table.name);
+  }
+  co_return Status();
 }
 
 ScanSource open_checked_rows(const CheckedRows& rows) {
@@ -242,9 +240,10 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
     if (const std::size_t* index = std::get_if<std::size_t>(&relation)) {
       CO_ASSIGN_OR_RETURN(ScanSource source,
                           co_await open_table(context, relations_.dependencies[*index].name));
-      const TableDefinition& definition = *relations_.dependencies[*index].definition;
-      if (selects_partition(definition))
-        source.table = hide_other_partitions(*source.table, definition);
+      const TableDependency& table = relations_.dependencies[*index];
+      if (selects_partition(*table.definition))
+        CO_RETURN_IF_ERROR(
+            co_await select_partition(context, table, &table == get_write_target(), source));
       state.sources.push_back(std::move(source));
     } else if (std::holds_alternative<CheckedRowsSource>(relation)) {
       state.sources.push_back(open_checked_rows(*context.checked_rows));
@@ -262,7 +261,7 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
         CO_RETURN_IF_ERROR(co_await load_sequence_positions(state));
       // A large catalog would delay the other connections of the I/O thread.
       const auto open = [&] { return open_view(state, *std::get<const SystemView*>(relation)); };
-      ScanSource source = co_await run_on(duckdb_.get_executor(), open);
+      CO_ASSIGN_OR_RETURN(ScanSource source, co_await run_on(duckdb_.get_executor(), open));
       if (view_name == QualifiedName{"fenceline", "history"}) {
         HistoryFilter filter;
         if (relations_.sources.size() == 1) {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/assertion.h"
 #include "schema/text_format.h"
@@ -59,27 +60,49 @@ Value parse_default_value(const DataType& type, std::span<const std::string_view
 
 }  // namespace
 
-ViewRows::ViewRows(const SystemView& view) : view_(view) {
-  for (const ResultColumn& column : view.columns)
-    columns_.emplace_back(column.type.get_physical_type());
+ViewRows::ViewRows(const SystemView& view)
+    : ViewRows(view, std::views::iota(0UZ, view.columns.size()) | std::ranges::to<std::vector>()) {}
+
+ViewRows::ViewRows(const SystemView& view, std::vector<std::size_t> column_indexes)
+    : view_(view), column_indexes_(std::move(column_indexes)) {
+  for (const std::size_t index : column_indexes_)
+    columns_.emplace_back(view.columns[index].type.get_physical_type());
+}
+
+bool ViewRows::has_column(std::string_view column) const {
+  return std::ranges::any_of(
+      column_indexes_, [&](std::size_t index) { return view_.columns[index].name == column; });
 }
 
 void ViewRows::add_row(std::initializer_list<Field> fields) {
+  if (!status_) return;
   std::size_t used_count = 0;
-  for (std::size_t index = 0; index < columns_.size(); ++index) {
+  for (const auto& [index, column] : std::views::zip(column_indexes_, columns_)) {
     const Field* field = std::ranges::find(fields, view_.columns[index].name, &Field::name);
     const bool is_set = field != fields.end();
-    columns_[index].append_value(is_set ? field->value : view_.default_values[index]);
+    const Value& value = is_set ? field->value : view_.default_values[index];
+    column.append_value(value);
+    const auto* text = std::get_if<std::string>(&value);
+    byte_count_ += text != nullptr ? sizeof(std::uint32_t) + text->size() : sizeof(std::int64_t);
     used_count += is_set ? 1 : 0;
   }
-  FENCELINE_ASSERT(used_count == fields.size());
+  FENCELINE_ASSERT(used_count == fields.size() || columns_.size() < view_.columns.size());
+  ++row_count_;
+  status_ = memory_.resize(byte_count_);
 }
 
-RowBatch ViewRows::take_rows() && { return make_row_batch(std::move(columns_)); }
+RowBatch ViewRows::take_rows() && {
+  if (columns_.empty()) return {.row_count = row_count_};
+  return make_row_batch(std::move(columns_));
+}
 
 SystemView declare_view(QualifiedName name, Oid oid, std::string_view columns,
-                        void (*add_rows)(const ExecutionState&, ViewRows&)) {
-  SystemView view{.name = std::move(name), .oid = oid, .add_rows = add_rows};
+                        void (*add_rows)(const ExecutionState&, ViewRows&),
+                        PartitionRowFunction add_partition_rows) {
+  SystemView view{.name = std::move(name),
+                  .oid = oid,
+                  .add_rows = add_rows,
+                  .add_partition_rows = add_partition_rows};
   for (const std::string_view column : absl::StrSplit(columns, ", ")) {
     const std::vector<std::string_view> words = absl::StrSplit(column, absl::ByAnyChar(" ="));
     const DataType type = dialect::parse_declared_type(words.at(1));

@@ -81,6 +81,26 @@ std::shared_ptr<const TableDefinition> define_only_parent(const TableDefinition&
   return define_selection(parent, "", "true");
 }
 
+Task<Result<bool>> has_only_partition_tables(const StatementContext& context, const TableName& name,
+                                             const TableVersion& table) {
+  CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, name));
+  const QualifiedName parent_name = entry->name;
+  const TableDefinition& definition = *table.definition;
+  for (std::size_t index = 0; index < table.partitions.size(); ++index) {
+    const PartitionView partition = table.partitions.get_view(index);
+    if (!is_partition_table(parent_name.name, definition, partition)) co_return false;
+    if (definition.listed_partition_tables.contains(partition.name)) continue;
+    // In format 3, another relation or partition table can hide it.
+    const TableName partition_name{parent_name.schema, std::string(partition.name), name.as_of};
+    if (find_relation(context, partition_name) != nullptr) co_return false;
+    const std::vector<TableName> parents = list_possible_parents(context, partition_name);
+    if (!parents.empty() && parents.front().name == parent_name.name) continue;
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, partition_name));
+    if (parent && parent->name != parent_name.name) co_return false;
+  }
+  co_return true;
+}
+
 std::shared_ptr<const TableVersion> hide_other_partitions(const TableVersion& parent,
                                                           const TableDefinition& definition) {
   std::vector<std::shared_ptr<const PartitionPage>> pages;

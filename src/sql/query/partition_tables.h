@@ -32,6 +32,15 @@ inline bool selects_partition(const TableDefinition& definition) {
          definition.partition_column != ColumnId();
 }
 
+inline bool is_only_parent(const TableDefinition& definition) {
+  return selects_partition(definition) && definition.checks.front().name.empty();
+}
+
+/// Whether the name of each partition of `table` resolves to that partition. Otherwise the catalogs
+/// show it as an ordinary table, which holds its rows itself, also for `ONLY`.
+Task<Result<bool>> has_only_partition_tables(const StatementContext& context, const TableName& name,
+                                             const TableVersion& table);
+
 /// Returns `parent` with rows only in the partition that `definition` selects. Row IDs stay valid.
 std::shared_ptr<const TableVersion> hide_other_partitions(const TableVersion& parent,
                                                           const TableDefinition& definition);

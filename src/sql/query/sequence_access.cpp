@@ -179,8 +179,11 @@ std::string replace_sequence_names(std::string_view expression,
         !cursor.accept("("))
       continue;
     const Token& literal = cursor.peek();
+    const bool has_cast = cursor.accept("cast", "(");
     const std::optional<std::string> name = cursor.consume_string();
     if (!name) continue;
+    if (has_cast && !cursor.consume_any_phrase("as regclass )|as pg_catalog . regclass )"))
+      continue;
     cursor.consume_any_phrase(":: regclass|:: pg_catalog . regclass");
     if (!cursor.matches_any({")", ","})) continue;
     text.append(copied_end, literal.text.begin());

@@ -43,3 +43,20 @@ def test_export_of_a_former_version_has_its_columns(cluster, database, tmp_path,
         export_table(make_conninfo(cluster.primary_dsn, options=f"-c fenceline.as_of={lsn}"))
         == expected
     )
+
+
+def test_transfers_a_partition_table_that_the_catalogs_omit(cluster, database, tmp_path):
+    database.execute(
+        """CREATE TABLE source (id int) PARTITION BY LIST (id);
+        CREATE TABLE source_1 PARTITION OF source FOR VALUES IN (1);
+        ALTER TABLE source ADD PARTITION p2 DEFAULT; INSERT INTO source VALUES (1), (2)"""
+    )
+
+    def run_command(name, table):
+        arguments = [name, f"--table={table}", "rows.parquet"]
+        return run_transfer_command(cluster.primary_dsn, tmp_path, *arguments).stderr
+
+    assert run_command("export", "source_1") == ""
+    assert "pass that table as --table" in run_command("import", "source_1")
+    assert run_command("import", "source") == ""
+    assert database.execute("TABLE source ORDER BY 1").fetchall() == [(1,), (1,), (2,)]

@@ -136,9 +136,10 @@ Value test_privileges(Call call, const std::map<std::string_view, bool>& held) {
 template <std::uint8_t kValidPrivileges>
 Value test_relation(Call call) {
   const SessionAuthorization role = get_tested_role(call);
-  const CatalogRelation* relation = resolve_relation(call, call.arguments.size() - 2);
-  if (relation == nullptr) return Null();
-  if (relation->parent != 0) relation = call.objects->find_relation(relation->parent);
+  const auto named = resolve_relation(call, call.arguments.size() - 2);
+  if (!named) return Null();
+  const CatalogRelation* relation =
+      named->parent != 0 ? call.objects->find_relation(named->parent) : &*named;
   std::uint8_t privileges = relation->kind == RelationKind::kView ? kSelectPrivilege : 0;
   if (relation->definition) privileges = get_privileges(role, *relation->definition);
   std::map<std::string_view, bool> held;

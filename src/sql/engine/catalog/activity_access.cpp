@@ -32,7 +32,9 @@ bool can_observe_user(const StatementContext& context, std::optional<UserId> use
 }
 
 std::map<UserId, Oid> collect_user_oids(const StatementContext& context) {
-  const std::shared_ptr<CatalogObjects> objects = collect_catalog_objects(context, {});
+  // Without tables, this reserves no memory.
+  const std::shared_ptr<CatalogObjects> objects =
+      collect_catalog_objects(context, {}, nullptr).value();
   std::map<UserId, Oid> oids;
   for (const auto& [id, name] : objects->user_names) oids[id] = objects->users.at(name);
   return oids;

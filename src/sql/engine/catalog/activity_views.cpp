@@ -100,9 +100,9 @@ LockedObject identify_object(const CatalogObjects& objects, const LockTarget& ta
   if (target.kind == LockKind::kUser)
     return {{}, kUserCatalogOid, find_oid(objects.users, name), std::int64_t{0}};
   if (target.kind != LockKind::kAdvisory) {
-    const auto relation = objects.relations.find(target.name);
-    if (relation == objects.relations.end()) return {};
-    return {std::int64_t{relation->second.oid}};
+    const auto relation = objects.describe_relation(TableName{target.name.schema, name});
+    if (!relation) return {};
+    return {std::int64_t{relation->oid}};
   }
   constexpr std::int64_t kOidMask = 0xFFFF'FFFF;
   const std::vector<std::string> numbers = absl::StrSplit(target.element, ',');

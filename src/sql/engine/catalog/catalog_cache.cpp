@@ -15,6 +15,33 @@ constexpr std::size_t kMaxConcurrentLoads = 32;
 
 using Summaries = std::vector<std::shared_ptr<const TableSummary>>;
 
+PartitionMap list_partition_tables(std::string_view table_name, const TableVersion& table) {
+  std::vector<std::shared_ptr<const PartitionPage>> pages;
+  for (const auto& page : table.partitions.get_pages()) {
+    std::string records;
+    for (const PartitionView& view : page->list_views()) {
+      if (!is_partition_table(table_name, *table.definition, view)) continue;
+      Partition partition = view.copy_partition();
+      partition.content = {};
+      records += encode_partition(partition);
+    }
+    records.shrink_to_fit();
+    if (!records.empty())
+      pages.push_back(std::make_shared<const PartitionPage>(std::move(records)));
+  }
+  return PartitionMap(std::move(pages));
+}
+
+bool have_same_partitions(const PartitionMap& left, const PartitionMap& right) {
+  const auto get_fields = [](const PartitionView& view) {
+    return std::tie(view.name, view.lower_bound, view.upper_bound, view.list_values);
+  };
+  return left.size() == right.size() &&
+         std::ranges::all_of(std::views::iota(0UZ, left.size()), [&](std::size_t index) {
+           return get_fields(left.get_view(index)) == get_fields(right.get_view(index));
+         });
+}
+
 Task<Status> load_summary(const StatementContext& context, const TableEntry& entry,
                           std::shared_ptr<const TableSummary>& target) {
   std::shared_ptr<const TableVersion> version = find_loaded_version(context, entry);
@@ -32,15 +59,8 @@ Task<Status> load_summary(const StatementContext& context, const TableEntry& ent
     const ContentView& content = partition.content;
     summary.row_count += content.row_count;
     summary.byte_count += content.byte_count;
-    const TableDefinition& table = *version->definition;
-    if (is_partition_table(entry.name.name, table, partition)) {
-      const DataType type = table.get_column(table.partition_column).type;
-      const Partition copy = partition.copy_partition();
-      summary.partition_tables.emplace_back(
-          copy.name, (copy.is_default() ? "" : "FOR VALUES ") + format_bounds(copy, type, {}),
-          make_bounds_condition(version->partitions, index, type));
-    }
   }
+  summary.partition_tables = list_partition_tables(entry.name.name, *version);
   for (const ColumnId column : version->definition->get_indexed_columns()) {
     const IndexProgress progress = compute_index_progress(version->partitions, column);
     if (progress.finished_partition_count < summary.partition_count)
@@ -66,7 +86,8 @@ bool have_same_definitions(const Summaries& left, const Summaries& right) {
     return first == second ||
            (first->entry.id == second->entry.id && first->entry.name == second->entry.name &&
             *first->definition == *second->definition &&
-            first->partition_tables == second->partition_tables &&
+            first->has_only_partition_tables() == second->has_only_partition_tables() &&
+            have_same_partitions(first->partition_tables, second->partition_tables) &&
             std::ranges::equal(first->unfinished_indexes | std::views::keys,
                                second->unfinished_indexes | std::views::keys));
   });
@@ -110,13 +131,18 @@ Task<Result<std::shared_ptr<const CatalogCache::Entry>>> CatalogCache::load_entr
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(missing.size(), kMaxConcurrentLoads, start_load));
 
-  const auto collect = [&] {
+  const auto collect = [&]() -> Result<std::shared_ptr<const Entry>> {
+    const MemoryAccountScope scope(context.memory);
     const bool is_unchanged =
         has_same_system && have_same_definitions(tables, previous->summaries->tables);
     if (is_unchanged && has_same_path) {
       next.objects = previous->objects;
     } else {
-      const std::shared_ptr<CatalogObjects> objects = collect_catalog_objects(context, *summaries);
+      ASSIGN_OR_RETURN(
+          const std::shared_ptr<CatalogObjects> objects,
+          collect_catalog_objects(context, *summaries,
+                                  is_unchanged ? previous->objects->partitions : nullptr));
+      if (context.transaction == nullptr) objects->memory.set_account(nullptr);
       objects->definition_rows =
           is_unchanged ? previous->objects->definition_rows : std::make_shared<ViewRowCache>();
       next.objects = objects;

@@ -49,15 +49,15 @@ Value make_regclass(Call call, const CatalogRelation& relation) {
 }
 
 Value cast_to_regclass(Call call) {
-  const CatalogRelation* relation = resolve_relation(call);
-  return relation != nullptr ? make_regclass(call, *relation)
-                             : make_oid_alias(find_oid_argument(call).value(), "");
+  const auto relation = resolve_relation(call);
+  return relation ? make_regclass(call, *relation)
+                  : make_oid_alias(find_oid_argument(call).value(), "");
 }
 
 Value find_regclass(Call call) {
   const Result<TableName> name = parse_relation_name(call.get_text(0));
-  const CatalogRelation* relation = name ? call.objects->find_relation(*name) : nullptr;
-  return relation != nullptr ? make_regclass(call, *relation) : Value();
+  const auto relation = name ? call.objects->describe_relation(*name) : std::nullopt;
+  return relation ? make_regclass(call, *relation) : Value();
 }
 
 bool is_visible_type(Call call, const UserType& type) {
@@ -164,15 +164,15 @@ std::string format_key(const CatalogRelation& index) {
 
 /// The optional arguments are a column number, or 0, and whether to omit a visible schema.
 Value get_index_definition(Call call) {
-  const CatalogRelation* index = resolve_relation(call);
-  if (index == nullptr || index->kind != RelationKind::kIndex) return Null();
+  const auto index = resolve_relation(call);
+  if (!index || index->kind != RelationKind::kIndex) return Null();
   const bool has_options = call.arguments.size() > 1;
   if (const std::int64_t number = has_options ? call.get_integer(1) : 0; number != 0) {
     return number > 0 && number <= std::ssize(index->columns)
                ? quote_identifier(index->columns[number - 1].name)
                : "";
   }
-  const CatalogRelation& table = *call.objects->find_relation(index->table);
+  const CatalogRelation table = call.objects->describe_relation(index->table).value();
   const std::string table_name = has_options && call.get_integer(2) != 0
                                      ? call.objects->format_name(table)
                                      : quote_qualified_name(table.name);
@@ -183,8 +183,8 @@ Value get_index_definition(Call call) {
 
 /// The optional argument selects a layout in PostgreSQL. A view keeps that of its statement.
 Value get_view_definition(Call call) {
-  const CatalogRelation* relation = resolve_relation(call);
-  if (relation == nullptr || !relation->definition || !relation->definition->view) return Null();
+  const auto relation = resolve_relation(call);
+  if (!relation || !relation->definition || !relation->definition->view) return Null();
   const ViewDefinition& view = *relation->definition->view;
   std::vector<SourceRelation> sources;
   for (const ViewSource& source : view.sources) {
@@ -200,8 +200,8 @@ Value get_view_definition(Call call) {
 }
 
 Value get_partition_key(Call call) {
-  const CatalogRelation* relation = resolve_relation(call);
-  const TableDefinition* table = relation != nullptr ? relation->definition.get() : nullptr;
+  const auto relation = resolve_relation(call);
+  const TableDefinition* table = relation ? relation->definition.get() : nullptr;
   if (table == nullptr || table->partition_method == PartitionMethod::kNone) return Null();
   return fmt::format("{} ({})",
                      table->partition_method == PartitionMethod::kRange ? "RANGE" : "LIST",
@@ -209,27 +209,26 @@ Value get_partition_key(Call call) {
 }
 
 Value get_partition_condition(Call call) {
-  const CatalogRelation* relation = resolve_relation(call);
-  if (relation == nullptr || relation->parent == 0 || relation->kind != RelationKind::kTable)
-    return Null();
-  const TableDefinition& parent = *call.objects->find_relation(relation->parent)->definition;
+  const auto partition = call.objects->partitions->find_relation(call.get_oid(0));
+  if (!partition || !partition->is_table()) return Null();
+  const TableDefinition& parent = *partition->get_source().definition;
   return "(" +
-         format_check(parent, {"", relation->partition.condition, {parent.partition_column}}) + ")";
+         format_check(parent, {"", partition->format_condition(), {parent.partition_column}}) + ")";
 }
 
 Value list_ancestors(Call call) {
-  const CatalogRelation* relation = resolve_relation(call);
+  auto relation = resolve_relation(call);
   std::vector<ArrayElement> ancestors;
-  if (relation != nullptr && (relation->parent != 0 || !is_null(get_partition_key(call)))) {
-    for (; relation != nullptr; relation = call.objects->find_relation(relation->parent))
+  if (relation && (relation->parent != 0 || !is_null(get_partition_key(call)))) {
+    for (; relation; relation = call.objects->describe_relation(relation->parent))
       ancestors.emplace_back(std::get<std::string>(make_regclass(call, *relation)));
   }
   return join_array_text(ancestors);
 }
 
 Value check_table_visibility(Call call) {
-  const CatalogRelation* relation = resolve_relation(call);
-  return relation != nullptr ? make_boolean(call.objects->is_visible(*relation)) : Value();
+  const auto relation = resolve_relation(call);
+  return relation ? make_boolean(call.objects->is_visible(*relation)) : Value();
 }
 
 Value find_user_name(Call call) {
@@ -239,8 +238,8 @@ Value find_user_name(Call call) {
 
 /// Indexes are stored within the blocks of their table, so they have no size of their own.
 Value get_table_size(Call call) {
-  const CatalogRelation* table = resolve_relation(call);
-  return table != nullptr && table->definition
+  const auto table = resolve_relation(call);
+  return table && table->definition
              ? Value(static_cast<std::int64_t>(call.summaries->get_summary(*table).byte_count))
              : Value();
 }
@@ -279,8 +278,8 @@ Value format_expression(Call call) {
 }
 
 Value find_owned_sequence(Call call) {
-  const CatalogRelation* table = resolve_relation(call);
-  if (table == nullptr) return Null();
+  const auto table = resolve_relation(call);
+  if (!table) return Null();
   const auto column = std::ranges::find(table->columns, call.get_text(1), &ColumnDefinition::name);
   if (column == table->columns.end()) {
     throw_error(ErrorCode::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
@@ -298,13 +297,13 @@ Value get_null(Call) { return Null(); }
 
 }  // namespace
 
-const CatalogRelation* resolve_relation(Call call, std::size_t index) {
+std::optional<CatalogRelation> resolve_relation(Call call, std::size_t index) {
   const auto* text = std::get_if<std::string>(&call.arguments[index]);
   Oid oid = text == nullptr ? call.get_oid(index) : 0;
-  if (text == nullptr || absl::SimpleAtoi(*text, &oid)) return call.objects->find_relation(oid);
+  if (text == nullptr || absl::SimpleAtoi(*text, &oid)) return call.objects->describe_relation(oid);
   const TableName name = get_or_throw(parse_relation_name(*text));
-  const CatalogRelation* relation = call.objects->find_relation(name);
-  if (relation == nullptr) throw_error(make_undefined_table_error(name).error());
+  std::optional<CatalogRelation> relation = call.objects->describe_relation(name);
+  if (!relation) throw_error(make_undefined_table_error(name).error());
   return relation;
 }
 

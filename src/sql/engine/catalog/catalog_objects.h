@@ -11,9 +11,11 @@
 
 #include "catalog/index_progress.h"
 #include "catalog/table_version.h"
+#include "common/memory_budget.h"
 #include "common/task.h"
 #include "log/table_change.h"
 #include "schema/object_identifier.h"
+#include "sql/engine/catalog/partition_relations.h"
 #include "sql/query/statement_context.h"
 #include "sql/query/table_constraints.h"
 #include "sql/query/table_name.h"
@@ -21,26 +23,17 @@
 namespace fenceline {
 
 inline constexpr Oid kCatalogSchemaOid = 11;
-inline constexpr Oid kFirstSuperuserOid = 10;
-
-/// PostgreSQL's `relkind`. pg_class shows 'p' for a kTable with partition tables.
-enum class RelationKind : char { kTable = 'r', kIndex = 'i', kView = 'v', kSequence = 'S' };
 
 struct FunctionCall;
 struct SystemView;
 
-struct PartitionSummary {
-  std::string name;
-  /// The FOR VALUES clause.
-  std::string bound;
-  /// See `make_bounds_condition`.
-  std::string condition;
-
-  friend bool operator==(const PartitionSummary&, const PartitionSummary&) = default;
-};
-
 /// What the catalogs show of one table version.
 struct TableSummary {
+  bool has_only_partition_tables() const {
+    return definition->partition_method != PartitionMethod::kNone &&
+           partition_tables.size() == partition_count;
+  }
+
   TableEntry entry;
   std::shared_ptr<const TableDefinition> definition;
   std::size_t partition_count = 0;
@@ -48,51 +41,19 @@ struct TableSummary {
   std::uint64_t byte_count = 0;
   /// By the indexed column.
   std::map<ColumnId, IndexProgress> unfinished_indexes;
-  std::vector<PartitionSummary> partition_tables;
+  /// The partitions that are tables, without their content.
+  PartitionMap partition_tables;
 };
 
 /// Keeps the rows of views once they are computed. Thread-safe.
 class ViewRowCache {
  public:
-  RowBatch get_rows(const SystemView& view, const std::function<RowBatch()>& compute_rows);
+  Result<RowBatch> get_rows(const SystemView& view,
+                            const std::function<Result<RowBatch>()>& compute_rows);
 
  private:
   std::mutex mutex_;
   std::map<const SystemView*, RowBatch> rows_;
-};
-
-struct CatalogRelation {
-  Oid oid = 0;
-  QualifiedName name;
-  RelationKind kind = RelationKind::kTable;
-  Oid owner = kFirstSuperuserOid;
-  /// The `attnum` of each is its index plus 1.
-  std::vector<ColumnDefinition> columns;
-
-  /// Null unless this is a table, a sequence or a stored view.
-  std::shared_ptr<const TableDefinition> definition;
-  /// Tables only. Its index in `TableSummaries::tables`.
-  std::size_t summary_index = 0;
-
-  /// For an index, or a sequence that a column owns. `key` has the `attnum` in the table of each
-  /// column.
-  Oid table = 0;
-  std::vector<int> key;
-  /// The constraint of a key has the same OID as its index.
-  bool is_primary_key = false;
-  bool is_unique = false;
-  /// False while a partition lacks the index.
-  bool is_valid = true;
-  /// Only for a partition table, which has no `definition`, and for its indexes.
-  Oid parent = 0;
-  PartitionSummary partition;
-  std::string comment;
-  /// For a table and its indexes: whether partition tables hold all its rows.
-  bool has_partitions = false;
-  /// For an index. The other `columns` are those of INCLUDE.
-  std::size_t key_column_count = 0;
-  /// The defaults of `columns` have consecutive OIDs.
-  Oid first_default_oid = 0;
 };
 
 /// An enum type or a domain.
@@ -111,8 +72,17 @@ struct DomainCheck {
 
 struct CatalogConstraint : TableConstraint {
   const CatalogRelation* table = nullptr;
-  /// That of `table`, or of its parent.
   const TableDefinition* definition = nullptr;
+};
+
+/// The CHECK and NOT NULL constraints that each partition of one table repeats.
+struct InheritedConstraints {
+  Oid get_oid(std::size_t partition_index, std::size_t index) const {
+    return static_cast<Oid>(first_oid + partition_index * constraints.size() + index);
+  }
+
+  std::vector<const CatalogConstraint*> constraints;
+  Oid first_oid = 0;
 };
 
 /// The part of the catalogs that changes with the rows of tables.
@@ -133,10 +103,13 @@ struct TableSummaries {
 /// No OID is stored. Each is a hash of the object's identity, so it is the same on every server,
 /// and changes only if an object whose hash collides with it is created or dropped.
 struct CatalogObjects {
-  /// Each returns null if there is no such relation.
+  /// Each returns null if there is no such relation, or if it is in `partitions`.
   const CatalogRelation* find_relation(Oid oid) const;
   const CatalogRelation* find_relation(const TableName& name) const;
   const CatalogRelation* find_relation(TableId id) const;
+  /// These two also search `partitions`.
+  std::optional<CatalogRelation> describe_relation(Oid oid) const;
+  std::optional<CatalogRelation> describe_relation(const TableName& name) const;
   /// Whether its name resolves to `relation` without a schema.
   bool is_visible(const CatalogRelation& relation) const;
   /// Quoted where necessary, and qualified if `relation` is not visible.
@@ -151,13 +124,20 @@ struct CatalogObjects {
   /// A dropped user has the OID of the first superuser.
   Oid get_user_oid(UserId id) const;
 
-  /// Collects them at the first call, since most statements read none. Thread-safe.
+  /// Collects them at the first call, since most statements read none. Omits those of `partitions`.
+  /// Thread-safe.
   const std::map<Oid, CatalogConstraint>& get_constraints() const;
+  const InheritedConstraints& get_inherited_constraints(const PartitionedTable& table) const;
+  /// For a constraint of a partition table, returns that of its parent. May return null.
+  const CatalogConstraint* find_constraint(Oid oid) const;
 
   std::map<std::string, Oid, std::less<>> schemas;
   std::map<std::string, Oid, std::less<>> users;
   std::map<UserId, std::string> user_names;
+  /// Without those of `partitions`.
   std::map<QualifiedName, CatalogRelation> relations;
+  /// Shared by the objects of all search paths.
+  std::shared_ptr<const PartitionRelations> partitions;
   std::map<QualifiedName, CatalogType> types;
   std::map<Oid, const UserType*> types_by_oid;
   std::map<Oid, DomainCheck> domain_checks;
@@ -168,16 +148,27 @@ struct CatalogObjects {
   std::map<TableId, const CatalogRelation*> relations_by_id;
   /// For `RowLifetime::kDefinitions`. Shared by the objects of all search paths.
   std::shared_ptr<ViewRowCache> definition_rows;
+  /// Charges `partitions` to the statement that has built them, unless they are cached.
+  MemoryReservation memory{"the system catalogs"};
 
  private:
+  void collect_inherited_constraints() const;
+
   mutable std::once_flag constraints_flag_;
   mutable std::map<Oid, CatalogConstraint> constraints_;
+  mutable std::once_flag inheritance_flag_;
+  /// Indexed like the tables of `partitions`. The map has the index for each `first_oid`.
+  mutable std::vector<InheritedConstraints> inherited_constraints_;
+  mutable std::map<Oid, std::size_t> inherited_oid_ranges_;
 };
 
-std::shared_ptr<CatalogObjects> collect_catalog_objects(const StatementContext& context,
-                                                        const TableSummaries& summaries);
+/// `partitions` is null, or that of an earlier result for the same definitions.
+/// Errors: kOutOfMemory.
+Result<std::shared_ptr<CatalogObjects>> collect_catalog_objects(
+    const StatementContext& context, const TableSummaries& summaries,
+    std::shared_ptr<const PartitionRelations> partitions);
 
-/// Argument `index` is an OID, for which the result may be null, or a name.
-const CatalogRelation* resolve_relation(const FunctionCall& call, std::size_t index = 0);
+/// Argument `index` is an OID, for which the result may be absent, or a name.
+std::optional<CatalogRelation> resolve_relation(const FunctionCall& call, std::size_t index = 0);
 
 }  // namespace fenceline

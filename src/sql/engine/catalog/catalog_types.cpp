@@ -7,6 +7,7 @@
 
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
+#include "sql/query/lexer.h"
 
 namespace fenceline {
 namespace {
@@ -104,8 +105,9 @@ void add_type_row(const CatalogObjects& objects, ViewRows& rows, const DataType&
   const ColumnDefinition* base = user_type && user_type->base ? &*user_type->base : nullptr;
   const char* kind = type.id == kUnknown || properties.category == 'P' ? "p" : "b";
   if (user_type != nullptr && !type.is_array) kind = "e";
-  const Value default_expression =
-      base && !base->default_expression.empty() ? base->default_expression : Value();
+  const Value default_expression = base && !base->default_expression.empty()
+                                       ? format_default(base->default_expression)
+                                       : Value();
   const auto get_function = [&](std::size_t index) {
     const Oid oid = properties.function_oids[index];
     return make_oid_alias(oid, find_function_name(oid));
@@ -192,6 +194,22 @@ Oid get_declared_type_oid(const ColumnDefinition& column) {
 
 std::int32_t get_declared_modifier(const ColumnDefinition& column) {
   return column.domain ? -1 : get_type_modifier(column.type);
+}
+
+std::string format_default(const std::string& expression) {
+  constexpr auto kOperators = std::to_array<std::string_view>(
+      {"all", "and", "any", "at", "between", "collate", "ilike", "in", "is", "isnull", "like",
+       "not", "notnull", "or", "overlaps", "similar", "some"});
+  Lexer lexer(expression);
+  int depth = 0;
+  for (Token token = lexer.read_token(); token.kind != TokenKind::kEnd;
+       token = lexer.read_token()) {
+    if (token.is_symbol("(") || token.is_symbol("[") || token.is_keyword("case")) ++depth;
+    if (token.is_symbol(")") || token.is_symbol("]") || token.is_keyword("end")) --depth;
+    if (depth == 0 && std::ranges::any_of(kOperators, std::bind_front(&Token::is_keyword, &token)))
+      return "(" + expression + ")";
+  }
+  return expression;
 }
 
 Oid get_collation_oid(const DataType& type) {

@@ -22,6 +22,9 @@ Oid get_collation_oid(const DataType& type);
 Oid get_operator_class_oid(const DataType& type);
 /// PostgreSQL's `typstorage`.
 std::string get_storage_code(const DataType& type);
+/// Returns a stored default as CREATE TABLE and CREATE DOMAIN accept it. Unlike SET DEFAULT, they
+/// need parentheses around an operator that is a keyword.
+std::string format_default(const std::string& expression);
 /// The only functions with an OID are the input functions of types. Returns 0 or an empty name if
 /// there is no such function.
 Oid find_function_oid(std::string_view name);

@@ -60,6 +60,34 @@ void add_foreign_key_row(const CatalogObjects& objects, Oid oid,
        {"confkey", format_column_numbers(*referenced.definition, key.referenced_columns)}});
 }
 
+std::string format_type_code(const CatalogConstraint& constraint) {
+  return {std::to_underlying(constraint.type)};
+}
+
+/// Unless `partition` is null, the row is that of its copy of `constraint`.
+void add_constraint_row(const CatalogObjects& objects, Oid oid, const CatalogConstraint& constraint,
+                        const PartitionRelation* partition, ViewRows& rows) {
+  const TableDefinition& table = *constraint.definition;
+  const CheckDefinition* check = find_check(constraint);
+  const bool is_inherited = partition != nullptr;
+  const bool is_inherited_key = is_inherited && constraint.is_key();
+  rows.add_row(
+      {{"oid", oid},
+       {"conname", is_inherited_key ? partition->get_name() : constraint.name},
+       {"connamespace", objects.schemas.at(constraint.table->name.schema)},
+       {"contype", format_type_code(constraint)},
+       {"convalidated", check == nullptr || check->is_validated},
+       {"conrelid", is_inherited ? partition->get_table_oid() : constraint.table->oid},
+       {"conindid", constraint.is_key() ? oid : 0},
+       {"conparentid", is_inherited_key ? partition->get_source().oid : 0},
+       {"conislocal", !is_inherited},
+       {"coninhcount", is_inherited},
+       {"connoinherit", constraint.is_key()},
+       {"conkey",
+        rows.has_column("conkey") ? format_column_numbers(table, constraint.columns) : Value()},
+       {"conbin", check == nullptr ? Value() : fmt::format("({})", format_check(table, *check))}});
+}
+
 void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
   for (const auto& [oid, constraint] : state.objects->domain_checks) {
     rows.add_row({{"oid", oid},
@@ -73,26 +101,29 @@ void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
   for (const auto& [oid, constraint] : state.objects->get_constraints()) {
     if (constraint.type == kForeignKey) {
       add_foreign_key_row(*state.objects, oid, constraint, rows);
-      continue;
+    } else {
+      add_constraint_row(*state.objects, oid, constraint, nullptr, rows);
     }
-    const TableDefinition& table = *constraint.definition;
-    const CheckDefinition* check = find_check(constraint);
-    rows.add_row(
-        {{"oid", oid},
-         {"conname", constraint.name},
-         {"connamespace", state.objects->schemas.at(constraint.table->name.schema)},
-         {"contype", std::string(1, std::to_underlying(constraint.type))},
-         {"convalidated", check == nullptr || check->is_validated},
-         {"conrelid", constraint.table->oid},
-         {"conindid", constraint.is_key() ? oid : 0},
-         {"conparentid", constraint.is_key() ? state.objects->find_relation(oid)->parent : 0},
-         {"conislocal", constraint.table->parent == 0},
-         {"coninhcount", constraint.table->parent != 0},
-         {"connoinherit", constraint.is_key()},
-         {"conkey", format_column_numbers(table, constraint.columns)},
-         {"conbin",
-          check == nullptr ? Value() : fmt::format("({})", format_check(table, *check))}});
   }
+}
+
+void add_partition_constraint_rows(const ExecutionState& state, const PartitionRelation& relation,
+                                   ViewRows& rows) {
+  if (!rows.admits("conrelid", relation.get_table_oid()) || !rows.admits("confrelid", 0) ||
+      !rows.admits("contypid", 0))
+    return;
+  const auto add_if_admitted = [&](Oid oid, const CatalogConstraint& constraint) {
+    if (rows.admits("oid", oid) && rows.admits("contype", format_type_code(constraint)))
+      add_constraint_row(*state.objects, oid, constraint, &relation, rows);
+  };
+  if (const CatalogRelation& source = relation.get_source(); source.is_constraint)
+    add_if_admitted(relation.get_oid(), state.objects->get_constraints().at(source.oid));
+  if (!relation.is_table() || (!rows.admits("contype", "c") && !rows.admits("contype", "n")))
+    return;
+  const InheritedConstraints& inherited =
+      state.objects->get_inherited_constraints(*relation.parent);
+  for (const auto& [index, constraint] : std::views::enumerate(inherited.constraints))
+    add_if_admitted(inherited.get_oid(relation.partition_index, index), *constraint);
 }
 
 void add_description_rows(const ExecutionState& state, ViewRows& rows) {
@@ -107,18 +138,11 @@ void add_description_rows(const ExecutionState& state, ViewRows& rows) {
       add_comment(relation.oid, kClassCatalogOid, index + 1, &column.comment);
   }
   for (const auto& [oid, constraint] : state.objects->get_constraints())
-    add_comment(
-        oid, kConstraintCatalogOid, 0,
-        constraint.table->parent == 0 ? find_comment(*constraint.definition, constraint) : nullptr);
+    add_comment(oid, kConstraintCatalogOid, 0, find_comment(*constraint.definition, constraint));
   for (const auto& [name, type] : state.objects->types)
     add_comment(type.definition->oid, kTypeCatalogOid, 0, &type.comment);
   for (const auto& [name, schema] : state.context.authorization->system->schemas)
     add_comment(state.objects->schemas.at(name), kNamespaceCatalogOid, 0, &schema.comment);
-}
-
-const CatalogConstraint* find_constraint(Call call) {
-  const auto entry = call.objects->get_constraints().find(call.get_oid(0));
-  return entry == call.objects->get_constraints().end() ? nullptr : &entry->second;
 }
 
 /// The optional argument omits the inner parentheses of CHECK.
@@ -126,7 +150,7 @@ Value get_constraint_definition(Call call) {
   if (const auto check = call.objects->domain_checks.find(call.get_oid(0));
       check != call.objects->domain_checks.end())
     return fmt::format("CHECK ({})", format_domain_check(check->second));
-  const CatalogConstraint* constraint = find_constraint(call);
+  const CatalogConstraint* constraint = call.objects->find_constraint(call.get_oid(0));
   if (constraint == nullptr) return Null();
   const TableDefinition& table = *constraint->definition;
   if (const ForeignKeyDefinition* key = find_foreign_key(*constraint))
@@ -152,9 +176,11 @@ Value get_object_comment(Call call) {
   };
   const CatalogRelation* relation = call.objects->find_relation(call.get_oid(0));
   if (relation != nullptr && may_be_in("pg_class")) return make_comment(&relation->comment);
-  if (const CatalogConstraint* constraint =
-          may_be_in("pg_constraint") ? find_constraint(call) : nullptr)
-    return make_comment(find_comment(*constraint->definition, *constraint));
+  if (may_be_in("pg_constraint")) {
+    const auto& constraints = call.objects->get_constraints();
+    if (const auto entry = constraints.find(call.get_oid(0)); entry != constraints.end())
+      return make_comment(find_comment(*entry->second.definition, entry->second));
+  }
   if (const UserType* type = call.objects->find_user_type(call.get_oid(0));
       type != nullptr && type->oid == call.get_oid(0) && may_be_in("pg_type"))
     return make_comment(&call.objects->types.at(type->name).comment);
@@ -182,7 +208,7 @@ std::vector<SystemView> declare_constraint_catalogs() {
           "conindid oid, conparentid oid, confrelid oid, confupdtype char=, confdeltype char=, "
           "confmatchtype char=, conislocal bool=t, coninhcount int2, connoinherit bool=t, "
           "conperiod bool, conkey int2[], confkey int2[], confdelsetcols int2[], conbin text",
-          add_constraint_rows),
+          add_constraint_rows, add_partition_constraint_rows),
       declare_view({"pg_catalog", "pg_description"}, 2609,
                    "objoid oid, classoid oid, objsubid int4, description text",
                    add_description_rows),

@@ -7,6 +7,7 @@
 #include "sql/engine/execution_state.h"
 #include "sql/engine/system_views.h"
 #include "sql/query/sequence_access.h"
+#include "sql/query/user_types.h"
 
 namespace fenceline {
 namespace {
@@ -56,31 +57,67 @@ void add_view_dependencies(const CatalogObjects& objects, const CatalogRelation&
   }
 }
 
+void add_sequence_dependencies(const CatalogObjects& objects, ObjectAddress object,
+                               std::string_view expression, ViewRows& rows) {
+  if (!expression.contains("::regclass")) return;
+  for (const std::string& text : list_sequence_names(expression)) {
+    const Result<TableName> name = parse_relation_name(text);
+    if (const CatalogRelation* sequence = name ? objects.find_relation(*name) : nullptr)
+      add_dependency(rows, object, {kClassCatalogOid, sequence->oid});
+  }
+}
+
 void add_default_dependencies(const CatalogObjects& objects, const CatalogRelation& table,
                               ViewRows& rows) {
   for (const auto& [index, column] : std::views::enumerate(table.columns)) {
-    if (!column.default_expression.contains("::regclass") || column.identity != IdentityKind::kNone)
-      continue;
-    for (const std::string& text : list_sequence_names(column.default_expression)) {
-      const Result<TableName> name = parse_relation_name(text);
-      if (const CatalogRelation* sequence = name ? objects.find_relation(*name) : nullptr) {
-        add_dependency(rows,
-                       {kDefaultCatalogOid, table.first_default_oid + static_cast<Oid>(index)},
-                       {kClassCatalogOid, sequence->oid});
-      }
-    }
+    const ObjectAddress address{kDefaultCatalogOid,
+                                table.first_default_oid + static_cast<Oid>(index)};
+    if (column.identity == IdentityKind::kNone)
+      add_sequence_dependencies(objects, address, column.default_expression, rows);
   }
+}
+
+/// `expression` is the default or a CHECK of a domain.
+void add_expression_dependencies(const CatalogObjects& objects, ObjectAddress object,
+                                 std::string_view expression, ViewRows& rows) {
+  add_sequence_dependencies(objects, object, expression, rows);
+  replace_type_names(expression, [&](const QualifiedName& name) {
+    if (const auto type = objects.types.find(name); type != objects.types.end())
+      add_dependency(rows, object, {kTypeCatalogOid, type->second.definition->oid});
+    return name;
+  });
+}
+
+void add_domain_dependencies(const CatalogObjects& objects, ViewRows& rows) {
+  for (const auto& [oid, type] : objects.types_by_oid) {
+    if (!type->base) continue;
+    if (const UserType* base = objects.find_user_type(get_declared_type_oid(*type->base)))
+      add_dependency(rows, {kTypeCatalogOid, oid}, {kTypeCatalogOid, base->oid});
+    add_expression_dependencies(objects, {kTypeCatalogOid, oid}, type->base->default_expression,
+                                rows);
+  }
+  for (const auto& [oid, constraint] : objects.domain_checks)
+    add_expression_dependencies(objects, {kConstraintCatalogOid, oid}, constraint.check->expression,
+                                rows);
+}
+
+void add_partition_dependency_rows(const ExecutionState& state, const PartitionRelation& relation,
+                                   ViewRows& rows) {
+  const CatalogRelation& source = relation.get_source();
+  const Oid catalog = source.is_constraint ? kConstraintCatalogOid : kClassCatalogOid;
+  if (rows.admits("objid", relation.get_oid()) && rows.admits("refobjid", source.oid))
+    add_dependency(rows, {catalog, relation.get_oid()}, {catalog, source.oid},
+                   relation.is_table() ? "a" : "P");
+  if (relation.is_table() && rows.admits("classid", kDefaultCatalogOid) &&
+      rows.admits("deptype", "n"))
+    add_default_dependencies(*state.objects, relation.describe_relation(), rows);
 }
 
 void add_dependency_rows(const ExecutionState& state, ViewRows& rows) {
   const CatalogObjects& objects = *state.objects;
   const ObjectAddress extension{kExtensionCatalogOid, kExtensionOid};
   add_dependency(rows, {kNamespaceCatalogOid, objects.schemas.at(kExtensionName)}, extension, "e");
-  for (const auto& [oid, type] : objects.types_by_oid) {
-    if (const UserType* base =
-            type->base ? objects.find_user_type(get_declared_type_oid(*type->base)) : nullptr)
-      add_dependency(rows, {kTypeCatalogOid, oid}, {kTypeCatalogOid, base->oid});
-  }
+  add_domain_dependencies(objects, rows);
   for (const auto& [oid, constraint] : objects.get_constraints()) {
     const ForeignKeyDefinition* key = find_foreign_key(constraint);
     if (key == nullptr) continue;
@@ -97,12 +134,6 @@ void add_dependency_rows(const ExecutionState& state, ViewRows& rows) {
   for (const auto& [name, relation] : objects.relations) {
     const ObjectAddress address{kClassCatalogOid, relation.oid};
     if (name.schema == kExtensionName) add_dependency(rows, address, extension, "e");
-    if (relation.parent != 0) {
-      const Oid catalog = objects.get_constraints().contains(relation.oid) ? kConstraintCatalogOid
-                                                                           : kClassCatalogOid;
-      add_dependency(rows, {catalog, relation.oid}, {catalog, relation.parent},
-                     relation.kind == RelationKind::kTable ? "a" : "P");
-    }
     if (relation.definition && relation.definition->view)
       add_view_dependencies(objects, relation, rows);
     add_default_dependencies(objects, relation, rows);
@@ -132,7 +163,7 @@ std::vector<SystemView> declare_dependency_catalogs() {
       declare_view({"pg_catalog", "pg_depend"}, 2608,
                    "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, "
                    "refobjsubid int4, deptype char",
-                   add_dependency_rows),
+                   add_dependency_rows, add_partition_dependency_rows),
       declare_view({"pg_catalog", "pg_rewrite"}, kRuleCatalogOid,
                    "oid oid, rulename name=_RETURN, ev_class oid, ev_type char=1, ev_enabled "
                    "char=O, is_instead bool=t",

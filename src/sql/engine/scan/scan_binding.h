@@ -46,7 +46,7 @@ struct ScanBinding final : duckdb::TableFunctionData {
   }
 
   std::uint64_t count_partition_rows() const {
-    if (!source.table) return source.view_rows.row_count;
+    if (!source.table) return source.view_rows.row_count + source.partition_row_estimate;
     return count_rows(*source.table, create_scan({}).get_partitions());
   }
 

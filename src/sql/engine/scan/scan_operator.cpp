@@ -9,6 +9,7 @@
 #include "sql/engine/duckdb_conversion.h"
 #include "sql/engine/scan/join_filters.h"
 #include "sql/engine/scan/morsel_reader.h"
+#include "sql/engine/scan/partition_row_scan.h"
 #include "sql/engine/scan/scan_binding.h"
 #include "sql/engine/scan/substring_filter.h"
 #include "sql/engine/scan/view_pruning.h"
@@ -30,15 +31,22 @@ struct SharedScan final : duckdb::GlobalSourceState {
   std::shared_ptr<Morsel> take_morsel() {
     if (!is_first_morsel_taken.exchange(true)) return std::move(first_morsel);
     if (reader) return reader->take_morsel();
-    auto end = std::make_shared<Morsel>();
-    end->complete_read({});
-    return end;
+    Morsel::Batches batches;
+    if (partition_rows) {
+      if (auto rows = get_or_throw(partition_rows->compute_batch()))
+        batches.push_back({*std::move(rows)});
+    }
+    auto morsel = std::make_shared<Morsel>();
+    morsel->complete_read(std::move(batches));
+    return morsel;
   }
 
   std::size_t thread_count = 1;
-  /// Null for a view, which has only the first morsel.
+  /// Null for a view, which has only the first morsel, and then any `partition_rows`.
   std::shared_ptr<MorselReader> reader;
   std::shared_ptr<Morsel> first_morsel;
+  /// Such a scan has one thread.
+  std::optional<PartitionRowScan> partition_rows;
   std::atomic<bool> is_first_morsel_taken = false;
 };
 
@@ -89,6 +97,9 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
         rows.columns.push_back(source.view_rows.columns[index]);
       shared->first_morsel = std::make_shared<Morsel>();
       shared->first_morsel->complete_read(Morsel::Batches{{std::move(rows)}});
+      if (source.view != nullptr)
+        shared->partition_rows.emplace(get_execution_state(context), binding_, column_indexes_,
+                                       std::move(constraints));
       return shared;
     }
     std::vector<ColumnId> columns;
