@@ -51,7 +51,7 @@ production source, one at a time:
 | `ROLLBACK TO` keeps the garbage | 57 of 100 |
 | `InsertBuffer` checks no stored key | 54 of 100 |
 | An exchange checks no bounds | 35 of 100 |
-| No wait for visible definitions (T91) | **0 of 1,000** |
+| No wait for visible definitions (T91) | 0 of 1,000, until `run_definition_simulation` added DDL without effect. It is now a planted defect |
 
 Two wrong guesses showed only in this table. Uniformly random statements did not reach R81 in 100 seeds: it needs a write, a savepoint, an INSERT
 behind a proposal, a rollback and a read. The workload now favors that sequence. And T03 passed 1,000 seeds while a reply could use
@@ -60,5 +60,5 @@ server's own position.
 
 The 100 seeds of `ctest` miss the rarest rows, so run 10,000 after a change of this layer.
 
-**Not simulated.** DDL that has no effect (T91), changes of users, a write that reads another table, closed connections, cursors,
+**Not simulated.** Changes of users, a write that reads another table, closed connections, cursors,
 crashes, the stream, tables of more than one block, and races between threads within one step. The cluster tests cover those.

@@ -168,7 +168,6 @@ Task<Status> ClientSocket::flush() {
     is_flushing_ = false;
   }
   output_.clear();
-  ++flush_count_;
   if (output_.capacity() > kMaxRetainedSize) output_.shrink_to_fit();
   output_memory_.shrink(output_.capacity());
   co_return status;
@@ -183,7 +182,6 @@ Task<Status> ClientSocket::send_messages(std::string_view messages,
     on_progress();
   }
   is_flushing_ = false;
-  ++flush_count_;
   co_return status;
 }
 

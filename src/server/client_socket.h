@@ -73,8 +73,6 @@ class ClientSocket {
   void schedule_flush();
   /// Sends `message` ahead of the unsent output. Discards it if a write is in progress.
   void send_in_background(std::string message);
-  /// The number of times that `flush` has sent output.
-  std::uint64_t get_flush_count() const { return flush_count_; }
 
   /// Closes the socket at `deadline`, which makes `receive` and `flush` fail.
   void set_deadline(Deadline deadline);
@@ -119,7 +117,6 @@ class ClientSocket {
   /// Null unless `write_in_background` is in progress. Set when it ends.
   std::shared_ptr<Event> background_write_;
   bool is_flushing_ = false;
-  std::uint64_t flush_count_ = 0;
   MemoryReservation output_memory_{"result rows"};
 };
 

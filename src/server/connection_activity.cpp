@@ -156,6 +156,10 @@ void ConnectionActivity::begin_statement(absl::Time time) {
 }
 
 void ConnectionActivity::end_transaction(bool is_commit) {
+  if (std::exchange(is_committing_, false)) {
+    request_has_commit_ |= is_commit;
+    if (termination_cause_) socket_.shut_down_input();
+  }
   if (advisory_locks_) advisory_locks_->release_transaction_locks(0);
   if (!status_.transaction_start_time) return;
   status_.transaction_start_time.reset();
@@ -199,7 +203,8 @@ void ConnectionActivity::terminate_session(TerminationCause cause) {
                kTerminationErrors[std::to_underlying(cause)].message);
   session_.cancel();
   // This ends a read. `ClientMonitor` then ends a write for which the client does not make room.
-  socket_.shut_down_input();
+  // A commit would take it for the loss of its client, and then ignore the cancellation.
+  if (!is_committing_) socket_.shut_down_input();
 }
 
 void ConnectionActivity::append_termination_error() {

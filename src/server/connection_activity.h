@@ -72,7 +72,7 @@ class ConnectionActivity final : public Backend {
 
   void begin_statement(absl::Time time) override;
   void end_transaction(bool is_commit) override;
-  void record_commit() override { request_has_commit_ = true; }
+  void begin_commit() override { is_committing_ = true; }
   const SessionIdentity& get_identity() const override { return session_.get_identity(); }
   BackendStatus get_status() const override;
   bool can_defer_lock() const override { return can_defer_lock_; }
@@ -113,6 +113,7 @@ class ConnectionActivity final : public Backend {
   absl::Time step_start_time_;
   bool can_defer_lock_ = false;
   bool is_copy_input_ = false;
+  bool is_committing_ = false;
   /// Whether a commit has succeeded or had an unknown outcome since the last ReadyForQuery.
   bool request_has_commit_ = false;
   /// Absent unless log_min_duration_statement applies to the current message.

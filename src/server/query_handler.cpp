@@ -49,18 +49,6 @@ FormatCodes get_result_formats(const Portal& portal) {
   return {{portal.result_formats.begin(), portal.result_formats.end()}};
 }
 
-/// Whether a statement other than the last has an effect that a rollback does not undo.
-bool has_irreversible_statement(std::span<const std::string_view> statements) {
-  constexpr auto kKeywords = std::to_array<std::string_view>(
-      {"abort", "close", "commit", "copy", "deallocate", "discard", "end", "fetch", "move",
-       "prepare", "release", "rollback", "savepoint"});
-  return std::ranges::any_of(statements.first(statements.size() - 1), [&](std::string_view text) {
-    const Token token = Lexer(text).read_token();
-    return std::ranges::any_of(kKeywords,
-                               [&](std::string_view keyword) { return token.is_keyword(keyword); });
-  });
-}
-
 struct SimpleQuery {
   /// `body` is that of a Query message.
   Status parse_message(std::string_view body) {
@@ -68,7 +56,6 @@ struct SimpleQuery {
     RETURN_IF_ERROR(memory.resize(kQueryTextCopyCount * text.size()));
     sql = text;
     ASSIGN_OR_RETURN(statements, split_statements(sql));
-    is_reversible = statements.size() < 2 || !has_irreversible_statement(statements);
     return memory.resize(kQueryTextCopyCount * sql.size() +
                          statements.capacity() * sizeof(std::string_view));
   }
@@ -77,7 +64,6 @@ struct SimpleQuery {
   /// A copy, because COPY reads further messages, which replace the body.
   std::string sql;
   std::vector<std::string_view> statements;
-  bool is_reversible = true;
 };
 
 /// Makes the position of `error` relative to `sql`, of which `statement_text` is a part.
@@ -305,26 +291,9 @@ Task<Status> QueryHandler::run_simple_query(std::string_view body) {
     append_completion("");
   }
   session_.set_implicit_block(statements.size() > 1);
-  if (statements.size() < 2) co_return co_await run_statements(sql, statements);
-  if (!query.is_reversible) {
-    CO_RETURN_IF_ERROR(co_await check_syntax(sql, statements));
-    co_return co_await run_statements(sql, statements);
-  }
-
-  // PostgreSQL runs nothing if any statement has a syntax error. Undoing the statements after an
-  // error has the same effect, and a query that succeeds is parsed only once.
-  const bool was_idle = session_.get_transaction_status() == TransactionStatus::kIdle;
-  const std::size_t output_size = output_.size();
-  const std::uint64_t flush_count = socket_.get_flush_count();
-  const Status status = co_await run_statements(sql, statements);
-  // Class 08 is a lost connection or an unknown outcome, and class 57 a cancellation.
-  const std::string_view error_class = status ? "" : get_sqlstate(status.error().code).substr(0, 2);
-  if (status || error_class == "08" || error_class == "57") co_return status;
-  const Status syntax_status = co_await check_syntax(sql, statements);
-  if (syntax_status || syntax_status.error().code != ErrorCode::kSyntaxError) co_return status;
-  if (was_idle) session_.roll_back();
-  if (socket_.get_flush_count() == flush_count) output_.resize(output_size);
-  co_return syntax_status;
+  // PostgreSQL runs nothing if any statement has a syntax error.
+  if (statements.size() > 1) CO_RETURN_IF_ERROR(co_await check_syntax(sql, statements));
+  co_return co_await run_statements(sql, statements);
 }
 
 Task<Status> QueryHandler::check_syntax(std::string_view sql,

@@ -28,7 +28,8 @@ Task<Result<TableState>> TableAccess::load_state(TableId table,
   const std::shared_ptr<const CatalogSnapshot> snapshot = catalog_.get_snapshot();
   CO_RETURN_IF_ERROR(locks_.check_validity());
   const TableEntry* entry = snapshot->find_table(table);
-  FENCELINE_ASSERT(entry != nullptr);
+  // The leader of a shared commit has no lock on the tables of a member, which can have left.
+  if (entry == nullptr) co_return make_failed_predecessor_error();
   // A proposal of an earlier term can still await its decision.
   if (proposed && proposed->entry.definition_version != entry->definition_version)
     co_return make_failed_predecessor_error();

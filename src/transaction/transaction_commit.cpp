@@ -207,6 +207,7 @@ Task<Result<ProposedCommit>> Transaction::wait_for_proposal(const ClientCheck& c
 
 Task<Result<Lsn>> Transaction::commit(CommitOptions options) {
   FENCELINE_ASSERT(!is_committing_ && references_.is_empty());
+  locks_.begin_commit();
   CO_RETURN_IF_ERROR(locks_.check_validity());
   CO_RETURN_IF_ERROR(co_await apply_deferred_changes());
   enter_commit_queue();

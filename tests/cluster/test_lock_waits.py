@@ -85,6 +85,9 @@ def test_rows_are_locked_in_the_order_of_the_query(cluster, postgres):
     [
         "SELECT pg_advisory_xact_lock(unnest(ARRAY[1, 2]))",
         "SELECT pg_advisory_xact_lock(generate_series(1, 2))",
+        "SELECT pg_advisory_xact_lock(n) FROM unnest(ARRAY[2, 1]) n ORDER BY n",
+        "SELECT pg_advisory_xact_lock(4 - id) FROM t ORDER BY name",
+        "SELECT pg_advisory_xact_lock(4 - min(id)) FROM t GROUP BY name ORDER BY name",
     ],
 )
 def test_advisory_locks_are_taken_in_the_order_of_the_rows(cluster, postgres, sql):
@@ -193,3 +196,47 @@ def test_waits_for_a_sequence_delay_no_query(sessions):
         assert fetch_value(reader, "SELECT sum(id) FROM t") == 5
     assert all(insert.result().rowcount == 100 for insert in inserts)
     assert fetch_value(reader, "SELECT count(DISTINCT id) FROM events") == 1 + 100 * writer_count
+
+
+@pytest.mark.parametrize(
+    "sql", ["CREATE INDEX CONCURRENTLY ON t (id, name)", "DROP INDEX CONCURRENTLY by_name"]
+)
+def test_concurrent_index_change_lets_writers_pass(sessions, sql):
+    sessions.monitor.execute("CREATE INDEX by_name ON t (name)")
+    holders = [sessions.connect(options="-c lock_timeout=30s") for _ in range(3)]
+    holders[0].execute("BEGIN; INSERT INTO t VALUES (10)")
+    change = sessions.start_blocked_statement(sessions.connect(), sql)
+    # Some transaction is always open. The statement yields to each.
+    for index in (1, 2):
+        holders[index].execute(f"BEGIN; INSERT INTO t VALUES ({10 + index})")
+        holders[index - 1].execute("COMMIT")
+        holders[index - 1].execute(f"INSERT INTO t VALUES ({20 + index})")
+    assert not change.done()
+    holders[2].execute("COMMIT")
+    change.result()
+    assert fetch_value(sessions.monitor, "SELECT count(*) FROM t") == 7
+
+
+def test_concurrent_index_is_defined_beside_overlapping_writers(sessions):
+    first, second = sessions.connect(), sessions.connect()
+    begin = "BEGIN; LOCK t IN ROW EXCLUSIVE MODE"
+    first.execute(begin)
+    build = sessions.start_blocked_statement(
+        sessions.connect(), "CREATE INDEX CONCURRENTLY ON t (name)"
+    )
+
+    def replace_holder():
+        """The table has a writer at all times, unless the statement blocks the next one."""
+        nonlocal first, second
+        opening = sessions.executor.submit(second.execute, begin)
+        wait_until(
+            lambda: opening.done() or sessions.read_activity(second, "wait_event_type") == ("Lock",)
+        )
+        first.execute("COMMIT")
+        opening.result()
+        first, second = second, first
+        return fetch_value(first, "SELECT count(*) FROM pg_indexes WHERE indexname = 't_name_idx'")
+
+    wait_until(replace_holder)
+    first.execute("COMMIT")
+    build.result()

@@ -15,12 +15,12 @@ from support.waiting import wait_until
 SETUP = """DROP TABLE IF EXISTS t, rates; DROP SEQUENCE IF EXISTS s; CREATE SEQUENCE s;
     CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 10), (2, 20), (3, 30);
     CREATE TABLE rates (rate int); INSERT INTO rates VALUES (19)"""
-# Each holds about 24 MB, so two do not fit the memory of `small_cluster`.
+# Holds about 1 kB for each row, and returns 1. Beside it, `small_cluster` fits neither of these.
 LARGE_QUERY = """WITH r AS MATERIALIZED (
-        SELECT g, lpad(g::text, 1000) AS text FROM generate_series(1, 24000) g)
-    SELECT count(*) / 24000 + 0 * count(CASE WHEN g = 1 THEN pg_sleep({})::text END) FROM r
+        SELECT g, lpad(g::text, 1000) AS text FROM generate_series({first}, 32000) g)
+    SELECT count(CASE WHEN g = 1 THEN pg_sleep({sleep_s})::text END) FROM r
     WHERE length(text) > (SELECT min(length(text)) - 1 FROM r)"""
-LARGE_ONE = f"({LARGE_QUERY.format(0)})"
+LARGE_ONE = "(SELECT count(DISTINCT md5(g::text)) / 200000 FROM generate_series(1, 200000) g)"
 
 
 @pytest.fixture(scope="module")
@@ -59,8 +59,8 @@ def read_metric(cluster, suffix):
 @contextlib.contextmanager
 def hold_memory(sessions):
     holder = sessions.connect()
-    holder.pgconn.send_query(LARGE_QUERY.format(600).encode())
-    wait_until(lambda: read_metric(sessions.system, "bytes") > 24_000_000)
+    holder.pgconn.send_query(LARGE_QUERY.format(first=1, sleep_s=600).encode())
+    wait_until(lambda: read_metric(sessions.system, "bytes") > 32_000_000)
     yield
     holder.cancel()
 
@@ -160,6 +160,7 @@ def test_restart_for_memory_finds_a_row_with_a_new_key(small_sessions):
     with hold_memory(sessions):
         holder.execute("COMMIT")
         wait_for_memory_queue(sessions, blocked)
+        assert not blocked.done()
         holder.execute("UPDATE t SET id = 7 WHERE id = 1")
     assert blocked.result().rowcount == 1
     assert fetch_rows(sessions) == [(2, 20), (3, 30), (7, 11)]
@@ -216,7 +217,7 @@ def test_waiting_run_releases_no_advisory_lock(sessions):
 def test_query_that_restarts_for_memory_locks_once(small_sessions):
     sessions = small_sessions
     reader = sessions.connect()
-    sql = LARGE_QUERY.format(0).replace("(1, 24000)", "(pg_try_advisory_lock(1)::int, 24000)")
+    sql = LARGE_QUERY.format(first="pg_try_advisory_lock(1)::int", sleep_s=0)
     with hold_memory(sessions):
         query = sessions.executor.submit(reader.execute, sql)
         wait_for_memory_queue(sessions, query)

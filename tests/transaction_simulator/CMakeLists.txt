@@ -6,6 +6,7 @@ target_link_options(fenceline_transaction_simulator INTERFACE
 target_link_options(
   fenceline_transaction_simulator INTERFACE
   "LINKER:--wrap=_ZNK9fenceline11TableAccess16get_pending_sizeENS_10IdentifierINS_10TableIdTagEmEE"
+  "LINKER:--wrap=_ZNK9fenceline16ProposedVersions31list_visible_definition_changesEv"
   "LINKER:--wrap=_ZN9fenceline14prepare_commitERKNS_8WriteSetERNS_8UploaderERNS_11ObjectCacheE")
 
 add_executable(fenceline-transaction-simulator main.cpp)

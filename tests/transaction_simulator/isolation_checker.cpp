@@ -149,12 +149,16 @@ void IsolationChecker::check_lock_order() {
 void IsolationChecker::check_lease_record(const TransactionRecord& transaction, KeySet keys,
                                           Lsn lsn) {
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    const SlotIndex next_slot = positions_[lsn.value].next_slots[index];
-    if (!keys.test(index) || next_slot <= bucket_.recorded_next_slot) continue;
-    environment_.report_violation(
-        "the reply to transaction={} acknowledges slot={}, which `lease` does not record",
-        transaction.index, next_slot - 1);
+    if (keys.test(index)) check_recorded_slot(transaction, positions_[lsn.value].next_slots[index]);
   }
+}
+
+void IsolationChecker::check_recorded_slot(const TransactionRecord& transaction,
+                                           SlotIndex next_slot) {
+  if (next_slot <= bucket_.recorded_next_slot) return;
+  environment_.report_violation(
+      "the reply to transaction={} acknowledges slot={}, which `lease` does not record",
+      transaction.index, next_slot - 1);
 }
 
 void IsolationChecker::check_refusal(const TransactionRecord& transaction) {
@@ -200,8 +204,12 @@ void IsolationChecker::check_commit_reply(TransactionRecord& transaction, const 
     // A retry takes a write without effect as the acknowledgment of its earlier attempt.
     const std::vector<Lsn> positions =
         find_read_positions(transaction, index, execution, server_lsn);
-    if (!positions.empty())
-      check_lease_record(transaction, execution.statement.get_keys(), positions[0]);
+    if (positions.empty()) continue;
+    check_lease_record(transaction, execution.statement.get_keys(), positions[0]);
+    if (execution.statement.kind != StatementKind::kCreateTableIfAbsent) continue;
+    environment_.count_event("checked_conditional_creations");
+    const Position& position = positions_[positions[0].value];
+    check_recorded_slot(transaction, position.creation_next_slots[execution.statement.table_index]);
   }
   if (!transaction.is_proposed) {
     record_handovers(transaction, server_lsn);
@@ -242,6 +250,10 @@ const DatabaseState& IsolationChecker::apply_commit(TransactionId id, SlotIndex 
       environment_.report_violation(
           "the replies to transaction={} differ from a serial execution at lsn={}",
           transaction.index, *transaction.commit_lsn);
+    }
+    for (const Execution& execution : transaction.executions) {
+      if (execution.statement.kind == StatementKind::kRecreateTable)
+        position.creation_next_slots[execution.statement.table_index] = slot + 1;
     }
     for (std::size_t index = 0; index < kTableCount; ++index) {
       if (changes_table(transaction, index))

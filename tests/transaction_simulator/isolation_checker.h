@@ -83,6 +83,8 @@ class IsolationChecker {
     DatabaseState state;
     /// For each key, the successor of the slot that last changed its rows.
     std::array<SlotIndex, KeySet().size()> next_slots{};
+    /// For each table, the successor of the slot that last created it.
+    std::array<SlotIndex, kTableCount> creation_next_slots{};
   };
 
   /// `transaction` has read or committed at `lsn`, with a lock that `holder` had before.
@@ -99,6 +101,7 @@ class IsolationChecker {
                                        Lsn server_lsn);
   /// An acknowledgment of the rows of `keys` at `lsn` requires that `lease` records them.
   void check_lease_record(const TransactionRecord& transaction, KeySet keys, Lsn lsn);
+  void check_recorded_slot(const TransactionRecord& transaction, SlotIndex next_slot);
   void check_empty_commit(const TransactionRecord& transaction, Lsn server_lsn);
   void check_commit_order(const TransactionRecord& transaction);
   void check_refusal(const TransactionRecord& transaction);

@@ -50,6 +50,10 @@ class Simulation {
     schedule_tick();
   }
 
+  void set_statement_kinds(std::vector<StatementKind> kinds) {
+    workload_.statement_kinds = std::move(kinds);
+  }
+
   void run_phases(Defect defect) {
     start_task(create_database(defect != Defect::kOmitsPrimaryKey));
     wait_for_tasks("the creation of the tables");
@@ -210,7 +214,7 @@ class Simulation {
 
   Environment& environment_;
   simulator::Scheduler& scheduler_ = environment_.scheduler;
-  const Workload workload_ = Workload::generate_workload(environment_);
+  Workload workload_ = Workload::generate_workload(environment_);
   Runtime runtime_{0, 1};
   Bucket bucket_;
   IsolationChecker isolation_checker_{environment_, bucket_};
@@ -261,11 +265,31 @@ Task<Result<PreparedCommit>> prepare_with_delay(const WriteSet& write_set, Uploa
   return delay_preparation(prepare_without_delay(write_set, uploader, cache));
 }
 
+std::vector<CommitDecision> list_without_defect(const ProposedVersions*) asm(
+    "__real__ZNK9fenceline16ProposedVersions31list_visible_definition_changesEv");
+/// Replaces `ProposedVersions::list_visible_definition_changes`.
+std::vector<CommitDecision> list_with_defect(const ProposedVersions*) asm(
+    "__wrap__ZNK9fenceline16ProposedVersions31list_visible_definition_changesEv");
+std::vector<CommitDecision> list_with_defect(const ProposedVersions* versions) {
+  if (current_environment->defect == Defect::kIgnoresVisibleDefinitions) return {};
+  return list_without_defect(versions);
+}
+
 simulator::SeedResult run_simulation(std::uint64_t seed, Defect defect, bool is_traced) {
   return run_in_environment(seed, is_traced, [&](Environment& environment) {
     environment.escalation_probability = environment.scheduler.draw_chance(0.5) ? 0.2 : 0;
     environment.has_slow_commits = environment.scheduler.draw_chance(0.4);
     Simulation(environment, Duration()).run_phases(defect);
+  });
+}
+
+simulator::SeedResult run_definition_simulation(std::uint64_t seed, Defect defect, bool is_traced) {
+  return run_in_environment(seed, is_traced, [&](Environment& environment) {
+    using enum StatementKind;
+    Simulation simulation(environment, Duration());
+    simulation.set_statement_kinds(
+        {kCreateTableIfAbsent, kCreateTableIfAbsent, kRecreateTable, kSelect, kInsert});
+    simulation.run_phases(defect);
   });
 }
 

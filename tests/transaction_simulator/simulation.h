@@ -15,6 +15,8 @@ enum class Defect : std::uint8_t {
   kDeniesUnknownOutcome,
   /// A commit is decided when it is durable, before `lease` records it.
   kAcknowledgesBeforeLease,
+  /// DDL without effect does not await the visible, undecided changes of definitions.
+  kIgnoresVisibleDefinitions,
   /// An UPDATE computes its value from the committed version, and not from the locked one.
   kReadsCommittedTarget,
   /// The tables accept duplicate keys.
@@ -33,6 +35,8 @@ enum class Defect : std::uint8_t {
 /// Runs two candidates with the production sessions, transactions, protocol and storage on one
 /// thread in virtual time. `seed` determines the workload, the faults and the result.
 simulator::SeedResult run_simulation(std::uint64_t seed, Defect defect, bool is_traced);
+/// Likewise, with sessions that mostly run CREATE TABLE IF NOT EXISTS beside others' creations.
+simulator::SeedResult run_definition_simulation(std::uint64_t seed, Defect defect, bool is_traced);
 /// Likewise, with `HistoryWorkload` in place of the sessions.
 simulator::SeedResult run_history_simulation(std::uint64_t seed, Defect defect, bool is_traced);
 

@@ -47,6 +47,8 @@ std::vector<std::string> Statement::format_sql(bool has_primary_key) const {
       return {fmt::format("DELETE FROM {} WHERE k = $1", table)};
     case StatementKind::kCopy:
       return {fmt::format("COPY {} FROM STDIN", table)};
+    case StatementKind::kCreateTableIfAbsent:
+      return {fmt::format("CREATE TABLE IF NOT EXISTS {} (k bigint, v bigint)", table)};
     case StatementKind::kTruncate:
       return {fmt::format("TRUNCATE {}", table)};
     case StatementKind::kRecreateTable:
@@ -74,7 +76,7 @@ Rows select_rows(const Rows& rows, std::int64_t key) {
 
 KeySet Statement::get_keys() const {
   using enum StatementKind;
-  if (kind == kSelect) return {};
+  if (kind == kSelect || kind == kCreateTableIfAbsent) return {};
   if (kind == kExchange) return make_table_key_set(0) | make_table_key_set(1);
   if (kind == kSelectForUpdate || kind >= kLockTable) return make_table_key_set(table_index);
   return make_key_set(table_index, key) |
@@ -122,6 +124,7 @@ StatementResult apply_statement(const Statement& statement, DatabaseState& state
     case StatementKind::kRecreateTable:
       rows.clear();
       return {};
+    case StatementKind::kCreateTableIfAbsent:
     case StatementKind::kLockTable:
     case StatementKind::kRecreateIndex:
       return {};

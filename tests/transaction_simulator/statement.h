@@ -36,6 +36,8 @@ enum class StatementKind : std::uint8_t {
   /// The last kind that needs a plan.
   kDelete,
   kCopy,
+  /// The table always exists, so this locks and changes nothing.
+  kCreateTableIfAbsent,
   /// From here on, a statement locks whole tables.
   kLockTable,
   kTruncate,

@@ -44,8 +44,8 @@ class Backend {
   virtual void begin_statement(absl::Time time) = 0;
   /// Has no effect unless `begin_statement` has followed the previous call.
   virtual void end_transaction(bool is_commit) = 0;
-  /// Follows the successful commit of a transaction that has written or locked.
-  virtual void record_commit() = 0;
+  /// Precedes the commit of a transaction that has written or locked, which `end_transaction` ends.
+  virtual void begin_commit() = 0;
 
   virtual const SessionIdentity& get_identity() const = 0;
   virtual BackendStatus get_status() const = 0;

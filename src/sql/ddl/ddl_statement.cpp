@@ -53,7 +53,8 @@ constexpr auto create_index = build<CreateIndex>(
     -"nulls distinct"_k >> -unsupported("nulls|with|tablespace|where", "CREATE INDEX ... {}"));
 
 constexpr auto drop_index = build<DropIndex>(
-    "drop index"_k >> -"concurrently"_k >> flag("if exists"_k, &DropIndex::if_exists) >>
+    "drop index"_k >> flag("concurrently"_k, &DropIndex::is_concurrent) >>
+    flag("if exists"_k, &DropIndex::if_exists) >>
     comma_separated(table_name[append(&DropIndex::names)]) >> -"cascade|restrict"_k);
 
 constexpr auto attach_index = build<AttachIndex>(

@@ -157,6 +157,7 @@ struct CreateIndex {
 struct DropIndex {
   std::vector<TableName> names;
   bool if_exists = false;
+  bool is_concurrent = false;
 };
 
 struct RenameIndex {

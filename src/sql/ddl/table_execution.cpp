@@ -15,6 +15,9 @@
 namespace fenceline::ddl {
 namespace {
 
+/// The lock of CONCURRENTLY, behind whose wait the table's later writers do not queue.
+constexpr RelationLock kYieldingLock{.wait_policy = LockWaitPolicy::kYield};
+
 /// What a new table receives once it has all its columns.
 struct TableAdditions {
   std::vector<Constraint> constraints;
@@ -283,6 +286,13 @@ Task<Status> execute(Environment& environment, const TruncateTable& statement) {
 }
 
 Task<Status> execute(Environment& environment, const CreateIndex& statement) {
+  if (statement.is_concurrent) {
+    CO_ASSIGN_OR_RETURN(const auto parent_name,
+                        co_await find_parent_table(environment.context, statement.table));
+    const TableName name = parent_name.value_or(statement.table);
+    CO_RETURN_IF_ERROR(
+        co_await lock_relation(environment.context, name, kOwnership, kYieldingLock));
+  }
   CO_ASSIGN_OR_RETURN(const auto parent,
                       co_await lock_parent_table(environment.context, statement.table, kOwnership));
   if (parent) co_return check_repeated_index(*parent, statement.columns, statement.is_unique);
@@ -309,9 +319,10 @@ Task<Status> execute(Environment& environment, const CreateIndex& statement) {
 }
 
 Task<Status> execute(Environment& environment, const DropIndex& statement) {
+  const RelationLock lock = statement.is_concurrent ? kYieldingLock : RelationLock();
   for (const TableName& name : statement.names) {
     CO_ASSIGN_OR_RETURN(const auto table,
-                        co_await lock_relation(environment.context, name, kOwnership));
+                        co_await lock_relation(environment.context, name, kOwnership, lock));
     if (!table) {
       CO_RETURN_IF_ERROR(environment.skip_if(
           statement.if_exists,

@@ -33,7 +33,7 @@ Task<Status> poll_index(const SessionServices& services, TableId table,
     if (is_valid) co_return Status();
     CO_RETURN_IF_ERROR(interruption.check());
     if (services.replication.get_role() != ServerRole::kPrimary) {
-      co_return make_error(ErrorCode::kReadOnlyTransaction,
+      co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                            "cannot finish index \"{}\": this server is no longer the primary",
                            index_name);
     }
@@ -54,7 +54,12 @@ Task<Status> commit_and_wait_for_index(SessionState& session, TableId table,
                                       *session.activity.get_interruption());
   // The commit of this empty transaction moves fenceline_commit_lsn() past the last step.
   if (status) status = session.transaction.get_writer("CREATE INDEX").transform([](const auto&) {});
+  if (status) status = co_await session.commit_transaction();
   if (!status && status.error().code != ErrorCode::kUndefinedObject) {
+    // Most other codes mean that nothing has changed, and a retry would add a second index.
+    ErrorCode& code = status.error().code;
+    if (code != ErrorCode::kQueryCanceled && code != ErrorCode::kIoError)
+      code = ErrorCode::kObjectNotInPrerequisiteState;
     status.error().detail = fmt::format(
         "Index \"{}\" exists, and is invalid until the primary has built it. DROP INDEX stops the "
         "build.",

@@ -12,8 +12,8 @@ struct SessionState;
 
 /// Commits the transaction that has defined `index_name` on `table`, and waits until the index is
 /// valid. An error after the commit does not stop the build. Errors: kQueryCanceled;
-/// kUndefinedObject if the index is dropped; kReadOnlyTransaction after a takeover; kIoError if a
-/// step fails repeatedly.
+/// kUndefinedObject if the index is dropped; kObjectNotInPrerequisiteState after a takeover;
+/// kIoError if a step fails repeatedly.
 Task<Status> commit_and_wait_for_index(SessionState& session, TableId table,
                                        std::string index_name);
 

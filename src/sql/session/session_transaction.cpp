@@ -228,10 +228,10 @@ Task<Status> SessionTransaction::commit() {
                         "the session lost its advisory locks; retry the transaction");
   }
   if (status && writer_) {
+    if (backend_) backend_->begin_commit();
     const Result<Lsn> lsn = co_await commit_writer();
     follows_commit_ = lsn.has_value();
     if (lsn) last_commit_lsn_ = *lsn;
-    if (lsn && backend_) backend_->record_commit();
     if (!lsn) status = std::unexpected(lsn.error());
   }
   end(status.has_value());

@@ -46,6 +46,19 @@ TEST(transaction_simulation, detects_a_reply_that_depends_on_an_undecided_commit
   expect_detection(Defect::kAcknowledgesBeforeLease, "`lease` does not record");
 }
 
+TEST(transaction_simulation, detects_ddl_without_effect_that_depends_on_an_undecided_commit) {
+  expect_detection(Defect::kIgnoresVisibleDefinitions, "`lease` does not record",
+                   run_definition_simulation);
+}
+
+TEST(transaction_simulation, ddl_without_effect_awaits_undecided_commits) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const simulator::SeedResult result = run_definition_simulation(seed, Defect::kNone, false);
+    EXPECT_EQ(result.violation, std::nullopt) << "seed=" << seed;
+    EXPECT_TRUE(result.statistics.contains("checked_conditional_creations")) << "seed=" << seed;
+  }
+}
+
 TEST(transaction_simulation, detects_a_read_under_a_lost_lock) {
   expect_detection(Defect::kSkipsLockValidation, "no committed state");
 }

@@ -137,8 +137,8 @@ Task<Status> run_change(StatementContext context, std::string sql, TableId table
   const Transaction::Savepoint restart_point = transaction.create_savepoint();
   const reply::Rows rows{std::vector{table}};
   CO_ASSIGN_OR_RETURN(const auto plan, co_await context.planner->prepare(sql, {}, context));
+  transaction.get_row_locker().begin_statement(false);
   while (true) {
-    transaction.get_row_locker().begin_statement(false);
     CO_RETURN_IF_ERROR(co_await wait_before_read(context, rows));
     Status status = co_await run_plan(*plan, context);
     if (!transaction.get_row_locker().take_restart()) co_return status;

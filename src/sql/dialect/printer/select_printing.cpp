@@ -50,8 +50,8 @@ class SelectPrinter {
   void project_groups();
   /// Returns the outputs that ORDER BY or DISTINCT would repeat, but cannot.
   std::vector<Bound> find_unrepeatable_outputs() const;
-  /// Whether the rows must be sorted or limited before the select list calls nextval() or setval().
-  bool defers_sequence_calls() const;
+  /// Whether the rows must be sorted or limited before the select list has its effects.
+  bool defers_effects() const;
   bool can_limit_sorted_rows() const;
   /// Refuses a LIMIT that cannot precede the calls of nextval() and setval().
   void check_limited_sequence_calls() const;
@@ -219,11 +219,11 @@ std::vector<Bound> SelectPrinter::find_unrepeatable_outputs() const {
   return outputs;
 }
 
-bool SelectPrinter::defers_sequence_calls() const {
+bool SelectPrinter::defers_effects() const {
   const bool is_sorted = !query_.order_by.empty();
   return (is_sorted || query_.limit != nullptr || needs_sort_) && !query_.from.empty() &&
          (!query_.is_distinct || (is_sorted && !query_.distinct_on.empty())) &&
-         has_output_with_effect(query_, EffectKind::kSequence);
+         has_output_with_effect(query_);
 }
 
 bool SelectPrinter::can_limit_sorted_rows() const {
@@ -233,7 +233,7 @@ bool SelectPrinter::can_limit_sorted_rows() const {
 
 void SelectPrinter::check_limited_sequence_calls() const {
   if (query_.limit == nullptr || (query_.from.empty() && !has_set_returning_calls())) return;
-  const bool limits_first = defers_sequence_calls() && can_limit_sorted_rows();
+  const bool limits_first = defers_effects() && can_limit_sorted_rows();
   if (has_effect(query_.where, EffectKind::kSequence) ||
       (!limits_first && has_output_with_effect(query_, EffectKind::kSequence))) {
     throw_error(ErrorCode::kFeatureNotSupported,
@@ -258,7 +258,7 @@ void SelectPrinter::project_sorted_rows(std::vector<Bound> window_calls) {
     const bool is_key = std::ranges::contains(query_.order_by, index, &OutputOrder::index) ||
                         std::ranges::contains(query_.distinct_on, index);
     if (is_key && output->flags.has_unnest)
-      throw_unsupported("nextval or setval in a query that sorts by a set-returning function");
+      throw_unsupported("a call with an effect in a query that sorts by a set-returning function");
     is_key || !(output->flags.is_volatile || output->flags.has_unnest) ? inputs.push_back(output)
                                                                        : add_subqueries(output);
   }
@@ -439,14 +439,14 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
   }
   const bool projects_groups =
       query_.is_grouped &&
-      (defers_sequence_calls() || !unrepeatable_outputs.empty() || !volatile_arrays.empty() ||
+      (defers_effects() || !unrepeatable_outputs.empty() || !volatile_arrays.empty() ||
        std::ranges::any_of(window_calls,
                            [&](Bound call) { return needs_projected_inputs(*call, query_); }));
   if (projects_groups) project_groups();
   project_window_inputs(window_calls, printer_);
   project_expressions(unrepeatable_outputs, printer_);
   check_limited_sequence_calls();
-  if (defers_sequence_calls()) project_sorted_rows(window_calls);
+  if (defers_effects()) project_sorted_rows(window_calls);
   project_expressions(volatile_arrays, printer_);
   LocalizedColumns localized(printer_);
   localize_window_columns(window_calls, localized, printer_);
