@@ -42,12 +42,13 @@ Result<ImportLedger> ImportLedger::open(SqlClient& client, const std::string& qu
   RETURN_IF_ERROR(ledger.prepare_table(client));
   ledger.own_condition_ = "table_oid = " + target.oid;
   if (!ledger.has_identity_columns_) return ledger;
+  RETURN_IF_ERROR(ledger.delete_unpaired_entries(client));
   // A rename keeps the identity, and a recovered or restored database keeps the name. An entry with
   // neither is of a former holder of the OID, and so is each older one.
   ASSIGN_OR_RETURN(
       const auto rows,
       client.fetch_rows(fmt::format("SELECT max(imported_at) FROM {} WHERE table_oid = {} AND "
-                                    "table_name <> $1 AND table_identity <> $2",
+                                    "table_name <> $1 AND split_part(table_identity, ' ', 1) <> $2",
                                     ledger.quoted_name_, target.oid),
                         {target.name, target.identity}));
   if (const std::string& time = rows.at(0).at(0); !time.empty()) {
@@ -79,6 +80,22 @@ Status ImportLedger::prepare_table(SqlClient& client) {
   return client.execute(fmt::format(
       "ALTER TABLE {} ADD IF NOT EXISTS table_name text, ADD IF NOT EXISTS table_identity text",
       quoted_name_));
+}
+
+Status ImportLedger::delete_unpaired_entries(SqlClient& client) const {
+  const std::string selection =
+      target_.is_partition() ? fmt::format(
+                                   "FROM {0} WHERE table_oid = {1} AND table_identity IS NOT NULL "
+                                   "AND url NOT IN (SELECT url FROM {0} WHERE table_oid = {2})",
+                                   quoted_name_, target_.oid, target_.stored_oid)
+                             : fmt::format(
+                                   "FROM {0} e WHERE table_oid = {1} AND table_identity LIKE '% %' "
+                                   "AND NOT EXISTS (SELECT 1 FROM {0} p WHERE p.url = e.url AND "
+                                   "p.table_oid::text = split_part(e.table_identity, ' ', 2))",
+                                   quoted_name_, target_.oid);
+  // Only then is the privilege to delete required.
+  ASSIGN_OR_RETURN(const std::uint64_t count, client.fetch_integer("SELECT count(*) " + selection));
+  return count == 0 ? Status() : client.execute("DELETE " + selection);
 }
 
 Result<std::map<std::string, std::string>> ImportLedger::fetch_entity_tags(
@@ -215,8 +232,8 @@ Result<std::set<std::string>> ImportLedger::write_entries(SqlClient& client,
                                                           bool is_for_parent,
                                                           std::string_view conflict_action) const {
   std::vector<std::string> parameters;
-  if (has_identity_columns_)
-    parameters = {is_for_parent ? target_.stored_name : target_.name, target_.identity};
+  if (has_identity_columns_) parameters = {target_.name, target_.identity};
+  if (is_for_parent) parameters = {target_.stored_name, target_.identity + ' ' + target_.oid};
   std::vector<std::string> tuples;
   for (const auto& [file, entity_tag] : objects) {
     parameters.insert(parameters.end(), {file.get_name().string(), entity_tag});
@@ -250,7 +267,8 @@ Result<std::vector<ObjectInput>> ImportLedger::insert_entries(
       return make_change_error(url);
     }
   }
-  if (!target_.is_partition() || inserted_objects.empty()) return inserted_objects;
+  if (!target_.is_partition() || !has_identity_columns_ || inserted_objects.empty())
+    return inserted_objects;
   // The parent gets these rows too, and its keys exclude a concurrent import into it.
   ASSIGN_OR_RETURN(const std::set<std::string> parent_urls,
                    write_entries(client, inserted_objects, /*is_for_parent=*/true, "NOTHING"));

@@ -55,6 +55,9 @@ class ImportLedger {
   };
 
   [[nodiscard]] Status prepare_table(SqlClient& client);
+  /// An import into a partition writes a pair of entries, and the parent's has the partition's OID
+  /// after its identity. A user who deletes one of them means both.
+  [[nodiscard]] Status delete_unpaired_entries(SqlClient& client) const;
   /// Returns the entity tag of each URL that has an entry with `condition`.
   Result<std::map<std::string, std::string>> fetch_entity_tags(SqlClient& client,
                                                                const std::string& condition) const;

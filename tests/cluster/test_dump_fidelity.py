@@ -7,7 +7,7 @@ import psycopg
 import pytest
 from support.programs import REFERENCE_BIN_DIRECTORY, run_reference_program
 from support.runbooks import read_blocks
-from support.statements import copy_in, expect_error
+from support.statements import copy_in, copy_out, expect_error
 
 RESET_SCHEMA = "DROP SCHEMA IF EXISTS billing CASCADE"
 
@@ -77,7 +77,10 @@ def test_dump_has_the_rows_of_every_kind_of_partition(database, reference, dump_
     query = "SELECT array_agg(id ORDER BY id) FROM (TABLE lines UNION ALL TABLE added) ids"
     for change, expected in [
         ("SELECT 1", [1, 7]),
-        ("ALTER TABLE lines ADD PARTITION p2 DEFAULT; INSERT INTO lines VALUES (2)", [1, 2, 7]),
+        (
+            "ALTER TABLE lines ADD PARTITION p2 FOR VALUES IN (2); INSERT INTO lines SELECT 2",
+            [1, 2, 7],
+        ),
         ("ALTER TABLE lines DROP PARTITION p2", [1, 7]),
     ]:
         database.execute(change)
@@ -119,10 +122,12 @@ def test_dump_restores_defaults_with_keyword_operators(database, reference, dump
             ("boolean", expression)
             for expression in (
                 *("NOT false", "true AND 1 < 2", "false OR true", "1 IN (1, 2)", "'a' LIKE 'a%'"),
-                *("'a' ILIKE 'A'", "2 BETWEEN 1 AND 3", "1 NOTNULL", "1 = ANY (ARRAY[1])"),
-                "CASE WHEN 1 IS NULL THEN true END OR true",
+                *("'a' ILIKE 'A'", "2 BETWEEN 1 AND 3", "1 IS NULL", "1 = ANY (ARRAY[1])"),
+                "CASE WHEN 1 IS NULL THEN true END IS NOT NULL",
+                "'a' NOT ILIKE 'A'",
             )
         ),
+        ("text", "'a' COLLATE \"C\""),
     ]
     database.execute("CREATE TABLE invoices (id int)")
     for index, (type_name, expression) in enumerate(defaults):
@@ -182,3 +187,38 @@ def test_dump_qualifies_a_sequence_in_a_cast(database, reference, dump_database)
     )
     dump_database()
     assert reference.execute("INSERT INTO invoices DEFAULT VALUES RETURNING id").fetchone() == (7,)
+
+
+def test_restore_accepts_a_name_that_not_null_would_generate(database, reference, migrate_database):
+    reference.execute(
+        """CREATE TABLE invoices (total int NOT NULL, tax int);
+        ALTER TABLE invoices RENAME total TO cents; ALTER TABLE invoices ADD total int NOT NULL;
+        ALTER TABLE invoices ADD CONSTRAINT invoices_tax_not_null CHECK (tax > 0);
+        ALTER TABLE invoices ALTER tax SET NOT NULL"""
+    )
+    migrate_database()
+    query = "SELECT conname, conkey FROM pg_constraint WHERE conrelid = 'invoices'::regclass"
+    assert sorted(database.execute(query)) == sorted(reference.execute(query))
+
+
+def test_restore_accepts_intervals_with_a_field(database, reference, migrate_database):
+    fields = ("year", "month", "day", "hour", "minute", "second")
+    columns = ", ".join(f"{field}s interval DEFAULT interval '-90' {field}" for field in fields)
+    reference.execute(
+        f"""CREATE TABLE terms ({columns}, CHECK (days < interval '0' day));
+        CREATE VIEW due AS SELECT terms.*, date '2026-01-31' + interval '1' month AS due
+        FROM terms"""
+    )
+    migrate_database()
+    for connection in (database, reference):
+        connection.execute("INSERT INTO terms DEFAULT VALUES")
+    assert copy_out(database, "COPY (TABLE due) TO STDOUT") == copy_out(
+        reference, "COPY (TABLE due) TO STDOUT"
+    )
+    for literal in (
+        "'1'::interval month",
+        "'1 mon 2 days'::interval month",
+        "'1 mon'::interval year",
+    ):
+        with expect_error("0A000"):
+            database.execute(f"SELECT {literal}")

@@ -63,7 +63,9 @@ constexpr auto rename_column =
 
 constexpr auto set_column_default = build<SetColumnDefault>(
     "alter"_k >> -"column"_k >> identifier[store(&SetColumnDefault::name)] >>
-    ("drop default"_k | ("set default"_k >> expression[store(&SetColumnDefault::expression)]) |
+    ("drop default"_k |
+     ("set default"_k >>
+      make_terminal(&TokenCursor::consume_list_item)[store(&SetColumnDefault::expression)]) |
      unsupported("set expression|set statistics|set storage", "ALTER COLUMN ... {}")));
 
 constexpr auto set_column_type = build<SetColumnType>(

@@ -10,7 +10,13 @@ Result<TableConstraint> find_constraint(const TableEditor& editor, std::string_v
 }
 
 Status check_name_unused(const TableEditor& editor, std::string_view name) {
-  if (name.empty() || !find_constraint(editor, name)) return {};
+  if (name.empty()) return {};
+  const Result<TableConstraint> other = find_constraint(editor, name);
+  if (!other) return {};
+  // In a new table, the generated name of a NOT NULL constraint avoids the explicit names.
+  if (editor.get_id() == TableId() && other->type == ConstraintType::kNotNull &&
+      editor.get_definition().columns[other->index].not_null_name.empty())
+    return {};
   return make_error(ErrorCode::kDuplicateObject,
                     "constraint \"{}\" for relation \"{}\" already exists", name,
                     editor.get_name().name);
@@ -28,7 +34,7 @@ Task<Status> add_not_null(TableEditor& editor, const Constraint& constraint) {
   if (!constraint.name.empty()) {
     const Result<TableConstraint> other = find_constraint(editor, constraint.name);
     if (other && (other->type != ConstraintType::kNotNull || other->columns[0] != column->id))
-      co_return check_name_unused(editor, constraint.name);
+      CO_RETURN_IF_ERROR(check_name_unused(editor, constraint.name));
     column->not_null_name = constraint.name;
   }
   if (column->is_nullable && editor.has_rows()) {

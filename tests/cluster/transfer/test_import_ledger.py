@@ -304,3 +304,17 @@ def test_loads_the_batches_of_added_partitions_in_parallel(cluster, database, so
         finally:
             cluster.store.remove_fault(fault)
         assert "imported 6 rows" in process.communicate()[0]
+
+
+@pytest.mark.usefixtures("partition_tables")
+@pytest.mark.parametrize("tables", [("target", "target_2"), ("target_2", "target")])
+def test_deleted_entry_of_a_partition_or_its_parent_applies_to_both(database, source, tables):
+    source.run_import(key="month=2", table="target_2")
+    database.execute("TRUNCATE target_2")
+    database.execute(
+        "DELETE FROM fenceline_imported_files WHERE table_oid = %s::regclass::oid::bigint",
+        [tables[0]],
+    )
+    source.run_import(key="month=3")
+    source.run_import(key="month=2", table=tables[1])
+    assert source.read_rows() == MONTH_ROWS[2:]

@@ -1,5 +1,6 @@
 #include <absl/strings/ascii.h>
 
+#include "schema/interval_text.h"
 #include "sql/dialect/parser/grammar.h"
 #include "sql/dialect/statement_error.h"
 
@@ -206,8 +207,40 @@ std::string_view parse_collation(QueryCursor& cursor) {
   return name;
 }
 
+bool has_output_text(const Interval& value, std::string_view text) {
+  std::string output;
+  append_interval_text(output, value);
+  return output == text;
+}
+
+/// PostgreSQL prints INTERVAL '1' MONTH as '1 mon'::interval month. Consumes such a type if its
+/// field does not change the value of the literal `operand`.
+bool accept_interval_with_field(QueryCursor& cursor, const Expression& operand) {
+  if (operand.kind != kString || !cursor.matches("interval") || cursor.matches_any({"to", "("}, 2))
+    return false;
+  for (const std::string_view field : {"year", "month", "day", "hour", "minute", "second"}) {
+    if (!cursor.matches(field, 1)) continue;
+    const Result<Interval> value = parse_interval(operand.text);
+    // In any other spelling, the field can be the unit of a number.
+    if (!value || !has_output_text(*value, operand.text)) return false;
+    const Interval unit = parse_interval(fmt::format("1 {}", field)).value();
+    const bool is_exact =
+        unit.microseconds != 0
+            ? field == "second" || value->microseconds % unit.microseconds == 0
+            : value->microseconds == 0 &&
+                  (unit.days != 0 || (value->days == 0 && value->months % unit.months == 0));
+    return is_exact && cursor.accept("interval", field);
+  }
+  return false;
+}
+
 Expression parse_postfix(QueryCursor& cursor, Expression operand, std::uint32_t position) {
-  if (cursor.accept("::")) return make_cast(cursor, operand, cursor.take_type(), position);
+  if (cursor.accept("::")) {
+    const TypeSyntax* type = accept_interval_with_field(cursor, operand)
+                                 ? cursor.arena.create_object(TypeSyntax{"interval"})
+                                 : cursor.take_type();
+    return make_cast(cursor, operand, type, position);
+  }
   cursor.expect("[");
   ExpressionBuffer arguments{operand};
   std::string omissions;
