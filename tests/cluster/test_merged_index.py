@@ -7,6 +7,7 @@ import psycopg
 import pytest
 from support.format_fixture import restore_fixture, start_candidate
 from support.format_migration import run_offline_command
+from support.history_damage import lose_history_segment, purge_after_damage
 from support.programs import BIN_DIRECTORY
 from support.server import fetch_metrics
 from support.store_emulator import StoreEmulator
@@ -340,6 +341,22 @@ def test_purge_of_an_expired_table_finds_its_former_parent(start_cluster, retent
         with cluster.connect() as connection:
             connection.execute("CREATE TABLE p0 (id integer)")
     assert_purge_deletes_prefix(cluster, merge_prefix)
+
+
+def test_purge_finds_the_former_parent_after_the_loss_of_the_detach(start_cluster):
+    cluster = start_cluster(*OPTIONS, UNLIMITED_STORE, "--history-retention=1h", replicas=0)
+    cluster.store.set_listing_delay(0)
+    with cluster.connect() as connection:
+        lsn = create_lines(connection, 6)
+        wait_until(lambda: get_lsn(connection) > lsn)
+        merge_prefix = find_merge_prefix(cluster)
+        connection.execute("ALTER TABLE lines DETACH PARTITION p0")
+        connection.execute("VACUUM FULL p0")
+    lose_history_segment(cluster)
+    with cluster.connect() as connection:
+        purge_after_damage(connection, "p0")
+        assert find_lines(connection, 6, 2) == [(6, 2)]
+    wait_until(lambda: not any(key.startswith(merge_prefix) for key in cluster.store.list_keys()))
 
 
 def test_purge_keeps_the_stale_merged_segment_of_a_table_with_the_same_staging_table(start_cluster):

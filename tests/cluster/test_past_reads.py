@@ -65,6 +65,15 @@ def test_history_of_a_former_name_is_visible_to_the_owner(writer):
     assert writer.execute(query, ["lines"]).fetchall() == []
 
 
+def test_sequence_has_its_former_position(writer):
+    writer.execute("CREATE SEQUENCE numbers")
+    writer.execute("SELECT setval('numbers', 100)")
+    lsn = commit(writer, "CREATE TABLE t (id int)")
+    for change in ("SELECT setval('numbers', 5000)", "ALTER SEQUENCE numbers RESTART 7"):
+        writer.execute(change)
+        assert read_past(writer, "last_value, is_called", "numbers", lsn) == [(100, True)]
+
+
 def test_only_a_superuser_reads_a_dropped_view(writer):
     lsn = commit(
         writer,

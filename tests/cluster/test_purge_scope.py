@@ -10,7 +10,7 @@ from support.backup import Backup
 from support.cluster import Cluster
 from support.erasure import INDEXED_SECRET as SECRET
 from support.erasure import count_erased_purges, find_cached_secrets, find_stored_secrets
-from support.history_damage import recover_from_loss
+from support.history_damage import lose_history_segment, purge_after_damage, recover_from_loss
 from support.statements import expect_error
 from support.waiting import wait_until
 
@@ -305,6 +305,23 @@ def test_purge_finds_a_table_that_a_recovery_has_dropped(start_cluster):
     with cluster.connect() as writer:
         writer.execute("ALTER TABLE customers PURGE HISTORY")
         expect_purged(writer, "customers", lsn)
+    wait_for_erasure(cluster)
+
+
+def test_purge_erases_the_objects_of_a_lost_history_segment(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        writer.execute(f"{CREATE_TABLES} INSERT INTO customers {ROWS}")
+        writer.execute("DELETE FROM customers WHERE id = 1")
+        writer.execute("VACUUM FULL customers")
+    lose_history_segment(cluster)
+    with cluster.connect() as writer:
+        lsn = commit(writer, "INSERT INTO invoices VALUES (1, 1, 'a')")
+        writer.execute("DELETE FROM invoices")
+        purge_after_damage(writer, "customers")
+        wait_for_erasure(cluster)
+        cluster.wait_for_collection()
+        assert count_past_rows(writer, "invoices", lsn) == 1
 
 
 @pytest.mark.parametrize("retention", ["1ms", "0"])
