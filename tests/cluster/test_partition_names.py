@@ -2,9 +2,14 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
+from support.format_fixture import restore_fixture, start_candidate
+from support.programs import BIN_DIRECTORY
 from support.statements import expect_error
+from support.store_emulator import StoreEmulator
 from support.transaction_waits import start_blocked_statement
+from support.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -182,3 +187,22 @@ def test_statement_that_waits_for_attach_can_be_retried(cluster, connection, nam
             statement = start_blocked_statement(cluster, executor, client, sql.format(name))
         with expect_error("40001"):
             statement.result()
+
+
+@pytest.mark.emulator
+def test_partitions_of_release_3_keep_their_kind(tmp_path):
+    with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
+        restore_fixture("release_3", store)
+        with start_candidate(store, tmp_path / "server") as server:
+            server.wait_until_ready()
+            wait_until(lambda: "role=primary" in server.read_log())
+            with psycopg.connect(server.dsn, autocommit=True) as connection:
+                connection.execute(
+                    """CREATE TABLE refunds_9 PARTITION OF refunds FOR VALUES IN (9);
+                    ALTER TABLE payments ADD PARTITION payments_9 FOR VALUES IN (9);
+                    ALTER TABLE payments RENAME TO receipts"""
+                )
+                connection.execute("TABLE payments_1; TABLE february; TABLE refunds_9")
+                for name in ("refunds_1", "payments_9"):
+                    with expect_error("42P01"):
+                        connection.execute(f"TABLE {name}")

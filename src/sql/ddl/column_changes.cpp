@@ -102,7 +102,21 @@ Status check_type_change(const TableDefinition& table, const ColumnDefinition& c
   return check_key_type(column);
 }
 
-/// Gives `column` the default or the identity of `former`, for its own type.
+/// Returns the `expression` of a column whose type changes. A literal has the former type.
+Result<std::string> keep_literal_type(const std::string& expression, const DataType& former_type,
+                                      const DataType& new_type) {
+  dialect::Arena arena;
+  ASSIGN_OR_RETURN(const dialect::Expression syntax, parse_text_of_expression(expression, arena));
+  const DataType type = dialect::get_base_type(former_type);
+  if (syntax.kind != dialect::ExpressionKind::kString || type == dialect::get_base_type(new_type) ||
+      (is_text_type(type.id) && dialect::converts_through_text(type, new_type))) {
+    return expression;
+  }
+  return fmt::format("{}::{}", expression, format_stored_type(type));
+}
+
+/// Gives `column` the default, the generation expression or the identity of `former`, for its own
+/// type.
 Task<Status> convert_default(Environment& environment, const ColumnDefinition& former,
                              ColumnDefinition& column) {
   if (column.identity != IdentityKind::kNone) {
@@ -112,20 +126,16 @@ Task<Status> convert_default(Environment& environment, const ColumnDefinition& f
         name, false, {{.kind = SequenceOption::Kind::kType, .type = column.type}}};
     co_return co_await execute(environment, statement);
   }
-  if (column.is_generated()) co_return Status();
+  if (column.is_generated()) {
+    if (!column.generation_columns.empty()) co_return Status();
+    CO_ASSIGN_OR_RETURN(column.generation_expression,
+                        keep_literal_type(former.generation_expression, former.type, column.type));
+    co_return Status();
+  }
   column.default_expression = get_domain_default(column);
   if (former.default_expression == get_domain_default(former)) co_return Status();
-  std::string expression = former.default_expression;
-  dialect::Arena arena;
-  CO_ASSIGN_OR_RETURN(const dialect::Expression syntax,
-                      parse_text_of_expression(expression, arena));
-  // A literal has the former type of the column.
-  const DataType type = dialect::get_base_type(former.type);
-  if (syntax.kind == dialect::ExpressionKind::kString &&
-      type != dialect::get_base_type(column.type) &&
-      !(is_text_type(type.id) && dialect::converts_through_text(type, column.type))) {
-    expression += "::" + format_stored_type(type);
-  }
+  CO_ASSIGN_OR_RETURN(const std::string expression,
+                      keep_literal_type(former.default_expression, former.type, column.type));
   CO_ASSIGN_OR_RETURN(std::tie(column.default_expression, std::ignore),
                       co_await evaluate_default(environment, expression, column.type));
   mark_own_default(column);
@@ -244,6 +254,12 @@ Task<Status> set_generation(Environment& environment, TableEditor& editor,
     co_return make_error(ErrorCode::kDatatypeMismatch,
                          "column \"{}\" is of type {} but its expression is of type {}",
                          column.name, column.type, value.type);
+  if (dialect::is_unknown(value.type) && value.stored.expression.ends_with('\'')) {
+    // A literal is read as the type of the column, with the settings of this session.
+    CO_ASSIGN_OR_RETURN(
+        std::tie(value.stored.expression, std::ignore),
+        co_await evaluate_default(environment, value.stored.expression, column.type));
+  }
   column.default_expression.clear();
   column.generation_expression = value.stored.expression;
   column.generation_columns = value.stored.columns;

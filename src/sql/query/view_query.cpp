@@ -70,6 +70,7 @@ std::set<const Token*> find_aliased_join_inputs(std::string_view query,
   std::vector<Parentheses> levels(1);
   for (TokenCursor cursor(query, tokens); cursor.position != cursor.end;) {
     const Token& token = *cursor.position++;
+    if (token.is_symbol(".")) cursor.consume_label();
     levels.back().is_query |= token.is_keyword("select");
     if (token.kind == TokenKind::kParameter) levels.back().sources.push_back(&token);
     if (token.is_symbol("(")) levels.emplace_back();
