@@ -5,7 +5,7 @@
 #include "common/interruptible_wait.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
-#include "sql/query/token_cursor.h"
+#include "sql/query/regclass_literals.h"
 #include "transaction/transaction.h"
 
 namespace fenceline {
@@ -178,15 +178,10 @@ std::string replace_sequence_names(std::string_view expression,
     if ((function != "nextval" && function != "currval" && function != "setval") ||
         !cursor.accept("("))
       continue;
-    const Token& literal = cursor.peek();
-    const bool has_cast = cursor.accept("cast", "(");
-    const std::optional<std::string> name = cursor.consume_string();
-    if (!name) continue;
-    if (has_cast && !cursor.consume_any_phrase("as regclass )|as pg_catalog . regclass )"))
-      continue;
-    cursor.consume_any_phrase(":: regclass|:: pg_catalog . regclass");
-    if (!cursor.matches_any({")", ","})) continue;
-    text.append(copied_end, literal.text.begin());
+    const Token& argument = cursor.peek();
+    const std::optional<std::string> name = consume_regclass_literal(cursor);
+    if (!name || !cursor.matches_any({")", ","})) continue;
+    text.append(copied_end, argument.text.begin());
     text += fmt::format("'{}'::regclass", absl::StrReplaceAll(replace(*name), {{"'", "''"}}));
     copied_end = cursor.peek().text.begin();
   }

@@ -10,7 +10,14 @@ INSERT INTO t VALUES ('2026-05-01', '2026-05-01 00:31', '2026-05-02 08:30+00'), 
 INSERT INTO t VALUES ('2026-05-02', NULL, '2026-06-01')
 TABLE v1 ORDER BY 1
 TABLE v2 ORDER BY 1
-DROP TABLE t CASCADE
+DROP TABLE t CASCADE; CREATE SCHEMA tenant; CREATE SEQUENCE ids; CREATE SEQUENCE tenant.ids START 1000
+CREATE TABLE t (a int DEFAULT nextval(CAST('ids' AS regclass)), b int DEFAULT nextval(regclass 'ids'), c int DEFAULT nextval((('ids')::regclass)), d int DEFAULT pg_catalog.nextval(CAST(('ids'::"regclass") AS pg_catalog.regclass)::regclass), e int DEFAULT currval(('ids')))
+SET search_path = tenant, stored
+INSERT INTO t DEFAULT VALUES RETURNING a < 1000, b < 1000, c < 1000, d < 1000, e < 1000
+ALTER SEQUENCE stored.ids RENAME TO numbers
+INSERT INTO t DEFAULT VALUES RETURNING a < 1000, b < 1000, c < 1000, d < 1000, e < 1000
+DROP SEQUENCE numbers
+SET search_path = stored; DROP SCHEMA tenant CASCADE; DROP TABLE t
 CREATE DOMAIN state_name AS text CHECK (VALUE::state IS NOT NULL); PREPARE cast_name(text) AS SELECT $1::state_name::text
 EXECUTE cast_name('paid')
 ALTER TYPE state ADD VALUE 'paid'
