@@ -194,11 +194,12 @@ TEST_F(PeerNetworkTest, refuses_other_protocol_versions) {
     socket.shutdown(TcpSocket::shutdown_send, end_of_stream);
     asio::read(socket, asio::dynamic_buffer(input), end_of_stream);
   };
-  // The preambles of release 2 and of a later release.
+  // The preambles of releases 2 and 3, and of a later release.
   send_preamble("F");
-  send_preamble("\4F");
-  EXPECT_EQ(accept_count_, 0);
   send_preamble("\3F");
+  send_preamble("\5F");
+  EXPECT_EQ(accept_count_, 0);
+  send_preamble("\4F");
   EXPECT_EQ(accept_count_, 1);
 }
 
