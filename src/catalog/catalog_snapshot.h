@@ -13,6 +13,8 @@ namespace fenceline {
 
 /// Its only row has the users, the schemas and their privileges.
 inline const QualifiedName kSystemTableName{"fenceline", "system_definition"};
+/// It has the positions of all sequences.
+inline const QualifiedName kCounterTableName{"fenceline", "sequence_counters"};
 
 /// Every table's entry at one position of the log. Immutable once shared.
 class CatalogSnapshot {

@@ -13,7 +13,12 @@ RequestOptions make_options() {
   return {RequestClass::kLog, make_deadline(std::chrono::seconds(10))};
 }
 
-/// Returns an existing key that a database writes only after its identity.
+bool is_absent(const Result<ObjectContent>& content) {
+  return !content && content.error().code == ErrorCode::kNotFound;
+}
+
+}  // namespace
+
 Task<Result<std::optional<std::string>>> find_database_key(ObjectReader& reader,
                                                            ObjectWriter& lister) {
   std::vector<std::string> keys{std::string(kLeaseKey), std::string(kCheckpointKey),
@@ -36,12 +41,6 @@ Task<Result<std::optional<std::string>>> find_database_key(ObjectReader& reader,
   }
   co_return std::nullopt;
 }
-
-bool is_absent(const Result<ObjectContent>& content) {
-  return !content && content.error().code == ErrorCode::kNotFound;
-}
-
-}  // namespace
 
 DatabaseIdentity generate_identity() {
   return {IncarnationId{load_big_endian<std::uint64_t>(generate_random_bytes(8).data())},

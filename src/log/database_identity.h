@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "common/identifiers.h"
@@ -20,6 +21,10 @@ struct DatabaseIdentity {
 DatabaseIdentity generate_identity();
 SharedBytes encode_identity(const DatabaseIdentity& identity);
 [[nodiscard]] Result<DatabaseIdentity> decode_identity(const SharedBytes& bytes);
+
+/// Returns an existing key that a database writes only after its identity.
+Task<Result<std::optional<std::string>>> find_database_key(ObjectReader& reader,
+                                                           ObjectWriter& lister);
 
 /// With a `writer`, creates the identity of an empty bucket. Errors: kNotFound without one;
 /// kObjectNotInPrerequisiteState if the bucket has other keys of a database, but no identity.

@@ -110,6 +110,14 @@ Status HistoryState::check_update(const proto::HistoryUpdate& update) const {
   return {};
 }
 
+std::optional<absl::Time> HistoryState::find_last_commit_time(Lsn lsn) const {
+  absl::Time time = horizon_lsn == lsn ? horizon_time : absl::UnixEpoch();
+  if (!index->segments().empty())
+    time = absl::FromUnixMicros(index->segments().rbegin()->max_time());
+  if (!recent_commits.empty()) time = absl::FromUnixMicros(recent_commits.back()->time());
+  return time == absl::UnixEpoch() ? std::nullopt : std::optional(time);
+}
+
 void HistoryState::append_commit(proto::HistoryCommit commit) {
   if (horizon_time == absl::UnixEpoch()) horizon_time = absl::FromUnixMicros(commit.time() - 1);
   if (has_restore(commit.description()))
@@ -160,6 +168,9 @@ std::string HistoryState::encode_state() const {
     link.set_connected_table_id(connected_table.value);
     link.set_name_hash(name_hash);
   }
+  for (const ObjectId& object : *lost_objects)
+    encode_reference({object}, *message.add_lost_objects());
+  message.mutable_lost_counter_ids()->Add(lost_counter_ids->begin(), lost_counter_ids->end());
   return message.SerializeAsString();
 }
 
@@ -182,6 +193,14 @@ Result<HistoryState> HistoryState::decode_state(std::string_view bytes, Lsn lsn)
   for (const proto::HistoryRestore& restore : message.restores())
     state.restores.push_back(std::make_shared<proto::HistoryRestore>(restore));
   append_links(state, message.links());
+  std::set<ObjectId> lost_objects;
+  for (const proto::ObjectReference& reference : message.lost_objects()) {
+    ASSIGN_OR_RETURN(const ObjectReference object, decode_reference(reference));
+    lost_objects.insert(object.id);
+  }
+  state.lost_objects = std::make_shared<std::set<ObjectId>>(std::move(lost_objects));
+  state.lost_counter_ids = std::make_shared<std::set<std::string>>(
+      message.lost_counter_ids().begin(), message.lost_counter_ids().end());
   return state;
 }
 

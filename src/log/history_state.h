@@ -3,11 +3,13 @@
 #include <absl/time/time.h>
 
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "common/identifiers.h"
+#include "common/object_reference.h"
 #include "common/result.h"
 
 namespace fenceline {
@@ -51,6 +53,8 @@ struct HistoryState {
   bool is_purged(TableId table, Lsn lsn) const { return lsn < get_purge_lsn(table); }
   /// Returns 0 if `table` has no purge after `released_lsn`.
   Lsn get_purge_lsn(TableId table) const;
+  /// `lsn` is that of the last commit. Returns nothing if no commit has recorded its time.
+  std::optional<absl::Time> find_last_commit_time(Lsn lsn) const;
 
   /// Errors: kSerializationFailure if the commit restores a version that is no longer readable.
   [[nodiscard]] Status check_commit(const proto::CommitDescription& description) const;
@@ -82,6 +86,12 @@ struct HistoryState {
   /// The latest ones of the released commits and of those that have skipped the history, oldest
   /// first. Never null.
   std::shared_ptr<const std::vector<TableLink>> links;
+  /// The objects whose loss a recovery point has accepted. Versions still reference them. Never
+  /// null.
+  std::shared_ptr<const std::set<ObjectId>> lost_objects = std::make_shared<std::set<ObjectId>>();
+  /// The counters whose positions a recovery point has dropped. Never null.
+  std::shared_ptr<const std::set<std::string>> lost_counter_ids =
+      std::make_shared<std::set<std::string>>();
   /// The purges whose garbage is not yet deleted. `LogState` derives it from its queue.
   std::size_t uncollected_purge_count = 0;
 };

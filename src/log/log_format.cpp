@@ -22,6 +22,24 @@ std::string format_snapshot_key(const proto::CheckpointPointer& pointer) {
                      pointer.snapshot_checksum());
 }
 
+std::string format_log_end_key(SlotIndex next_slot, Epoch epoch) {
+  return fmt::format("{}{:0{}x}-{:08x}", kLogEndPrefix, next_slot, kSlotDigitCount, epoch.value);
+}
+
+std::optional<proto::LogEnd> parse_log_end_key(std::string_view key) {
+  const std::vector<std::string_view> parts = absl::StrSplit(key, absl::ByAnyChar("/-"));
+  SlotIndex next_slot = 0;
+  Epoch epoch;
+  if (parts.size() != 3 || !absl::SimpleHexAtoi(parts[1], &next_slot) ||
+      !absl::SimpleHexAtoi(parts[2], &epoch.value) || key != format_log_end_key(next_slot, epoch)) {
+    return std::nullopt;
+  }
+  proto::LogEnd log_end;
+  log_end.set_next_slot(next_slot);
+  log_end.set_epoch(epoch.value);
+  return log_end;
+}
+
 std::optional<proto::CheckpointPointer> parse_snapshot_key(std::string_view key) {
   const std::vector<std::string_view> parts = absl::StrSplit(key, absl::ByAnyChar("/-"));
   SlotIndex slot = 0;
@@ -64,6 +82,25 @@ Result<proto::Lease> decode_log_object(const SharedBytes& bytes) {
 
 bool is_takeover(const proto::LogSlot& slot) {
   return slot.records_size() > 0 && slot.records(0).type() == proto::LogRecord::TAKEOVER;
+}
+
+bool is_fence(const proto::LogSlot& slot, Epoch epoch) {
+  return is_takeover(slot) && Epoch{slot.epoch()} >= epoch;
+}
+
+bool is_late_write(const proto::LogSlot& slot, Epoch epoch) { return Epoch{slot.epoch()} < epoch; }
+
+bool is_older(const proto::CheckpointPointer& pointer, const proto::CheckpointPointer& other) {
+  return std::pair(pointer.epoch(), pointer.next_slot()) <
+         std::pair(other.epoch(), other.next_slot());
+}
+
+proto::CheckpointPointer select_checkpoint(const proto::CheckpointPointer& stored,
+                                           const proto::Lease& lease) {
+  // A late write neither deletes `checkpoint` nor undoes a reincarnation.
+  const bool has_moved_back = stored.incarnation() == lease.checkpoint().incarnation() &&
+                              is_older(stored, lease.checkpoint());
+  return has_moved_back ? lease.checkpoint() : stored;
 }
 
 void encode_change(const TableChange& change, proto::TableChange& message) {

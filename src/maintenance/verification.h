@@ -33,6 +33,8 @@ struct VerificationReport {
   std::set<TableId> lost_tables;
   /// Each missing or damaged object, with its table.
   std::map<ObjectId, TableId> damaged_objects;
+  /// The same without their tables, and also those of the history.
+  std::set<ObjectId> reported_objects;
   /// The objects of which `find_missing_objects` checked only the size.
   std::size_t unverified_count = 0;
   /// The listed objects that the log has recorded as garbage.

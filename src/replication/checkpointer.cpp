@@ -181,7 +181,8 @@ void Checkpointer::write_pointer(const proto::CheckpointPointer& pointer,
     if (!result) return wait_for_next_round();
     checkpoint_slot_ = pointer.next_slot();
     has_unconfirmed_checkpoint_ = false;
-    pipeline_.record_checkpoint(checkpoint_slot_);
+    lease_.finalize_slots(checkpoint_slot_);
+    pipeline_.resume_appending();
     schedule_truncation();
     truncate_log_if_due();
   });

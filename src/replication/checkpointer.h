@@ -18,8 +18,8 @@ class Checkpointer {
 
   /// Whether `checkpoint` carries this primary's epoch. Nothing is deleted before that.
   bool has_claimed_checkpoint() const { return checkpoint_slot_ > 0; }
-  /// Starts the checkpoint of a contested slot, and releases the lease if that is overdue. Call it
-  /// after each event.
+  /// Starts the checkpoint of a contested slot, releases the lease if that is overdue, and resumes
+  /// the pipeline afterwards. Call it after each event.
   void finalize_contested_slot();
 
  private:
@@ -30,7 +30,8 @@ class Checkpointer {
 
   /// Without a valid lease the bucket may have been restored, so nothing is written or deleted.
   bool has_valid_lease() const { return effects_.get_time() < pipeline_.get_expiry(); }
-  /// Reads `checkpoint`, and stops the protocol if it is behind the last one that this term wrote.
+  /// Reads `checkpoint`. If it is behind the last one that this term wrote, stops the protocol, or
+  /// ends the round until it is certain that a late write is the cause, and no restore.
   void read_pointer(
       std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation);
   void wait_for_next_round();
@@ -61,6 +62,10 @@ class Checkpointer {
   Epoch epoch_;
   SlotIndex fence_slot_;
   SlotIndex checkpoint_slot_ = 0;
+  /// Of the last pointer whose write has not succeeded. Up to it, a pointer can still land.
+  SlotIndex unconfirmed_slot_ = 0;
+  /// When `checkpoint` was first found behind `checkpoint_slot_`, if it still is.
+  std::optional<TimePoint> regression_time_;
   /// From the start of a checkpoint, or the loss of its snapshot, until the store confirms the
   /// write of a pointer.
   bool has_unconfirmed_checkpoint_ = false;

@@ -159,11 +159,6 @@ bool CommitPipeline::expire_proposals() {
   return !pending_.empty();
 }
 
-void CommitPipeline::record_checkpoint(SlotIndex next_slot) {
-  lease_.finalize_slots(next_slot);
-  write_next_slot();
-}
-
 void CommitPipeline::record_collection(std::uint64_t batch_count,
                                        const std::vector<proto::GarbageBatch>& deferred_batches,
                                        std::function<void()> on_durable) {

@@ -84,8 +84,8 @@ class CommitPipeline {
   /// is pending.
   bool expire_proposals();
 
-  /// Resumes appending after a contested slot. `checkpoint` now has `next_slot`.
-  void record_checkpoint(SlotIndex next_slot);
+  /// Call it when a contested slot has become final.
+  void resume_appending() { write_next_slot(); }
   /// Removes the oldest `batch_count` garbage batches, and appends `deferred_batches`.
   void record_collection(std::uint64_t batch_count,
                          const std::vector<proto::GarbageBatch>& deferred_batches,

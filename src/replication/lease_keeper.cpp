@@ -273,7 +273,7 @@ void LeaseKeeper::replace_lost_lease() {
   });
 }
 
-void LeaseKeeper::acquire_lease() {
+void LeaseKeeper::acquire_lease(SlotIndex) {
   own_lease_.set_epoch(
       std::max(Epoch{stored_lease_.epoch()}, log_.get_state().get_epoch()).get_next().value);
   own_lease_.clear_is_log_final();

@@ -20,7 +20,8 @@ namespace fenceline {
 ///
 /// Race: two holders can write one slot, and a store that applies a write long after it checked the
 /// condition lets the second write replace the first. Such a slot is contested. It becomes final
-/// with a checkpoint, after which no server needs its key.
+/// once `lease` names a checkpoint past it, after which no server needs its key. `checkpoint` alone
+/// does not suffice, since a late write can replace that too.
 class LeaseKeeper {
  public:
   LeaseKeeper(EffectQueue& queue, const ProtocolOptions& options, LogReader& log,
@@ -52,8 +53,14 @@ class LeaseKeeper {
   void release_lease(bool is_log_final = false);
   /// Makes this server leave the lease to others from now on. Does not release it.
   void stop_acquiring() { earliest_acquisition_ = TimePoint::max(); }
-  /// Lets renewals record the slots below `next_slot`, which are uncontested or in a checkpoint.
+  /// Lets renewals record the slots below `next_slot`, which are uncontested.
   void finalize_slots(SlotIndex next_slot);
+  /// Lets renewals name `pointer`, which this server has written to `checkpoint`. The first of them
+  /// that succeeds makes its slots final.
+  void record_checkpoint(const proto::CheckpointPointer& pointer);
+  /// See `proto::Lease::backup_time`. The holder's next renewal stores `time`.
+  void record_backup_time(absl::Time time) { backup_time_ = absl::ToUnixMicros(time); }
+  std::optional<absl::Time> get_backup_time() const;
   /// Whether the last applied slot of this server's term is not final.
   bool has_contested_slot() const { return final_next_slot_ < log_.get_state().next_slot; }
   /// Has the slots that are applied now recorded in `lease` as soon as they are final, without
@@ -108,7 +115,7 @@ class LeaseKeeper {
   void renew_if_requested();
   void write_lease();
   void schedule_write(Duration delay);
-  void acquire_lease();
+  void acquire_lease(SlotIndex final_next_slot = 0);
   void retry_read();
 
   Effects effects_;
@@ -124,8 +131,12 @@ class LeaseKeeper {
   /// Follows each applied commit whose outcome may have been reported as unknown.
   SlotIndex unknown_outcome_next_slot_ = 0;
   std::optional<SlotIndex> unknown_write_index_;
-  /// Of `finalize_slots`, or the end of the log when this server replaced a lost lease.
+  /// Of `finalize_slots` or a renewal, or the end of the log when this server replaced a lost
+  /// lease.
   SlotIndex final_next_slot_ = 0;
+  /// For the next write of the lease.
+  proto::CheckpointPointer checkpoint_;
+  std::int64_t backup_time_ = 0;
   std::list<Waiter> waiters_;
   /// The lease that this server wrote or tried to write last.
   proto::Lease own_lease_;

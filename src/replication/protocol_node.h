@@ -57,6 +57,9 @@ class ProtocolNode final : private LogObserver {
   }
   bool is_takeover_refused() const { return lease_ && lease_->is_takeover_refused(); }
 
+  /// Null unless this server is a candidate, and has read the log.
+  LeaseKeeper* get_lease() { return lease_ ? &*lease_ : nullptr; }
+
   /// See `LeaseKeeper::confirm_unknown_outcomes`. This server must have had a term.
   void confirm_unknown_outcomes(std::function<void(bool)> on_outcome);
 

@@ -53,6 +53,8 @@ class StreamPublisher {
   /// Returns the time as of which each connected backup has all acknowledged commits. The value
   /// stays when the last one disconnects, and is absent until the first one connects.
   std::optional<TimePoint> get_backup_time() const { return backup_time_; }
+  /// Takes over that value from the former primary.
+  void set_backup_time(std::optional<TimePoint> time) { backup_time_ = time; }
 
  private:
   struct Follower {

@@ -36,6 +36,7 @@ class TransactionManager {
         runtime_(runtime),
         spill_directory_(std::move(spill_directory)) {}
 
+  const Catalog& get_catalog() const { return catalog_; }
   LockTable& get_lock_table() { return lock_table_; }
 
  private:

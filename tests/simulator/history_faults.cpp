@@ -19,7 +19,10 @@ constexpr std::chrono::sys_days kReincarnationDate{2027y / 1 / 1};
 LogState read_log_state(const Bucket& bucket) {
   LogState state{kIncarnation};
   if (const auto stored = bucket.find(kCheckpointKey); stored != bucket.end()) {
-    const auto pointer = decode_log_object<proto::CheckpointPointer>(stored->second.bytes).value();
+    auto pointer = decode_log_object<proto::CheckpointPointer>(stored->second.bytes).value();
+    const SharedBytes& lease = bucket.at(std::string(kLeaseKey)).bytes;
+    pointer = select_checkpoint(pointer, decode_log_object<proto::Lease>(lease).value());
+    if (!bucket.contains(format_snapshot_key(pointer))) return state;
     state = decode_checkpoint({pointer, bucket.at(format_snapshot_key(pointer)).bytes}).value();
   }
   while (bucket.contains(format_slot_key(state.next_slot))) {
@@ -116,18 +119,24 @@ class HistoryFaultInjector {
 
   /// Checks what a new server reads, also at each instant at which all servers could have crashed.
   /// A server that has applied a replaced slot exits, and is started again.
-  void check_replaced_slots() {
+  void check_replaced_slots(const ServerBehavior& behavior) {
     const Duration end = scheduler_.get_time() + environment_.scenario.fault_duration;
     checker_.discard_history();
     while (scheduler_.get_time() < end && !checker_.get_violation()) {
       run_for(kHistoryCheckInterval);
       checker_.check_final_history(read_log_state(environment_.bucket).last_checksum);
+      behavior.inspect_bucket(environment_.bucket);
     }
     environment_.faults = {};
     stop_servers();
     checker_.check_final_history(read_log_state(environment_.bucket).last_checksum);
     const Bucket bucket = environment_.bucket;
-    environment_.count_event(start_servers(bucket) ? "accepted_logs" : "refused_logs");
+    const std::optional<Lsn> lsn = start_servers(bucket);
+    environment_.count_event(lsn ? "accepted_logs" : "refused_logs");
+    for (const auto& server : cluster_.servers) {
+      if (server->is_running() && server->get_node().is_caught_up())
+        checker_.check_final_history(server->get_node().get_log().get_state().last_checksum);
+    }
   }
 
  private:
@@ -249,7 +258,7 @@ void add_foreign_keys(Environment& environment) {
   }
 }
 
-void inject_history_fault(Cluster& cluster) {
+void inject_history_fault(Cluster& cluster, const ServerBehavior& behavior) {
   HistoryFaultInjector injector(cluster);
   switch (cluster.environment.scenario.history_fault.value()) {
     case HistoryFault::kRestore:
@@ -259,7 +268,7 @@ void inject_history_fault(Cluster& cluster) {
     case HistoryFault::kDeletedSlot:
       return injector.delete_slot();
     case HistoryFault::kReplacedSlots:
-      return injector.check_replaced_slots();
+      return injector.check_replaced_slots(behavior);
   }
 }
 

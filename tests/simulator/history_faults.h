@@ -9,6 +9,6 @@ void add_foreign_keys(Environment& environment);
 
 /// Replaces the bucket's history as the scenario's `history_fault` says, while the clients and the
 /// other faults continue, and checks `Promise::kSingleHistory`. This ends the simulation.
-void inject_history_fault(Cluster& cluster);
+void inject_history_fault(Cluster& cluster, const ServerBehavior& behavior);
 
 }  // namespace fenceline::simulator

@@ -55,4 +55,15 @@ Scenario generate_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+Scenario generate_replacement_scenario(std::uint64_t seed) {
+  Scenario scenario = generate_scenario(seed);
+  scenario.history_fault = HistoryFault::kReplacedSlots;
+  scenario.candidate_count = 2 + (seed % 2);
+  scenario.fault_duration = 15s;
+  scenario.faults.clock_jump_rate = 0;
+  scenario.faults.pause_rate = 0.01;
+  scenario.faults.non_atomic_slot_rate = 0.3;
+  return scenario;
+}
+
 }  // namespace fenceline::simulator

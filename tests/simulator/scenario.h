@@ -22,6 +22,9 @@ struct Faults {
   /// The store checks the condition of a slot write, and applies the write later without a second
   /// check. Requires `HistoryFault::kReplacedSlots`.
   double non_atomic_slot_rate = 0;
+  /// The same for `checkpoint` and for `lease`. The writer of `checkpoint` may see a timeout first.
+  double non_atomic_checkpoint_rate = 0;
+  double non_atomic_lease_rate = 0;
   /// Per key of a deletion.
   double delete_failure_rate = 0;
   /// Per stream message.
@@ -94,5 +97,7 @@ struct Scenario {
 
 /// Enables a random subset of the faults, so that no fault always masks another.
 Scenario generate_scenario(std::uint64_t seed);
+/// Adds takeovers and `HistoryFault::kReplacedSlots` to the scenario of `seed`.
+Scenario generate_replacement_scenario(std::uint64_t seed);
 
 }  // namespace fenceline::simulator

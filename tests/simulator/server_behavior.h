@@ -5,6 +5,7 @@
 #include "log/effects.h"
 #include "log/log_state.h"
 #include "replication/probe_messages.pb.h"
+#include "simulator/checker.h"
 #include "simulator/table_model.h"
 
 namespace fenceline::simulator {
@@ -43,6 +44,9 @@ class ServerBehavior {
 
   /// Whether a probe that is lost counts as an answer from a candidate without a store.
   virtual bool ignores_silent_candidates() const { return false; }
+
+  /// Sees the bucket at each check of `HistoryFault::kReplacedSlots`, as a command would.
+  virtual void inspect_bucket(const Bucket& /*bucket*/) const {}
 };
 
 }  // namespace fenceline::simulator

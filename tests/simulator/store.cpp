@@ -82,21 +82,30 @@ void Store::send_request(std::string_view sender, Effect effect, bool is_reachab
 }
 
 bool Store::draw_non_atomic_write(const WriteEffect& write) {
-  const double rate = environment_.faults.non_atomic_slot_rate;
-  return rate > 0 && write.key.starts_with(kSlotPrefix) && environment_.scheduler.draw_chance(rate);
+  const Faults& faults = environment_.faults;
+  double rate = write.key.starts_with(kSlotPrefix) ? faults.non_atomic_slot_rate : 0;
+  if (write.key == kCheckpointKey) rate = faults.non_atomic_checkpoint_rate;
+  if (write.key == kLeaseKey) rate = faults.non_atomic_lease_rate;
+  return rate > 0 && environment_.scheduler.draw_chance(rate);
 }
 
 void Store::apply_non_atomically(std::string_view sender, WriteEffect write, Reply reply) {
   environment_.trace_event("{} passes the condition of {}", sender, write.key);
-  write.condition = {};
+  if (write.key == kCheckpointKey && environment_.scheduler.draw_chance(0.5)) {
+    std::exchange(reply, [](Duration, const EffectResult&) {})(draw_latency(),
+                                                               make_failure(ErrorCode::kTimeout));
+  }
   const Duration delay = environment_.draw_fault_duration();
   last_write_time_ = std::max(last_write_time_, get_time() + delay);
   environment_.scheduler.schedule_action(
       delay, [this, sender, write = std::move(write), reply = std::move(reply)] mutable {
         const auto entry = environment_.bucket.find(write.key);
-        if (entry != environment_.bucket.end() && entry->second.bytes != write.bytes) {
-          environment_.count_event("replaced_slots");
+        if (entry != environment_.bucket.end() && entry->second.bytes != write.bytes &&
+            !check_condition(write)) {
+          environment_.count_event(write.key.starts_with(kSlotPrefix) ? "replaced_slots"
+                                                                      : "replaced_pointers");
         }
+        write.condition = {};
         EffectResult result = apply_request(sender, write);
         reply(draw_latency(), std::move(result));
       });

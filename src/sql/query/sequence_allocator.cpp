@@ -119,6 +119,8 @@ Task<Status> SequenceAllocator::commit_write(const Counter& initial, const Named
                       Transaction::begin(transactions_, nullptr, interruption_));
   CO_ASSIGN_OR_RETURN(LockedCounter locked,
                       co_await lock_counter(*transaction, sequence.definition));
+  if (!position && !locked.row_id)
+    CO_RETURN_IF_ERROR(check_initial_position(transactions_.get_catalog(), sequence.definition));
   const bool is_own_position = initial.stored == locked.position;
   const bool is_extension = is_own_position && initial.available_count > 0;
   const SequencePosition start =

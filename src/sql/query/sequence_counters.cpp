@@ -8,7 +8,6 @@
 namespace fenceline {
 namespace {
 
-const QualifiedName kCounterTableName{"fenceline", "sequence_counters"};
 constexpr std::array kColumnNames{"counter_id", "value", "is_called"};
 constexpr std::array<DataType, 3> kColumnTypes{
     {{TypeId::kBytea}, {TypeId::kBigint}, {TypeId::kBoolean}}};
@@ -64,16 +63,26 @@ Result<SequenceRange> compute_next_range(const SequenceDefinition& sequence, std
                        {static_cast<std::int64_t>(first + (count - 1) * sequence.increment), true}};
 }
 
+Status check_initial_position(const Catalog& catalog, const SequenceDefinition& sequence) {
+  if (!catalog.get_history()->lost_counter_ids->contains(sequence.counter_id)) return {};
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "a recovery point has lost the position of a sequence; set it with setval() or "
+                    "ALTER SEQUENCE ... RESTART WITH");
+}
+
 Task<Result<SequencePosition>> read_counter(const StatementContext& context,
                                             const SequenceDefinition& sequence) {
   const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
   const TableEntry* entry = snapshot->find_relation(kCounterTableName);
-  if (entry == nullptr) co_return SequencePosition{sequence.first_value};
-  const Interruption* interruption = context.interruption.get();
-  CO_ASSIGN_OR_RETURN(const auto table, co_await context.catalog->load_table(*entry, interruption));
-  CO_ASSIGN_OR_RETURN(
-      const LockedCounter counter,
-      co_await find_counter(context.catalog->make_reader(interruption), table, sequence));
+  LockedCounter counter{{sequence.first_value}};
+  if (entry != nullptr) {
+    const Interruption* interruption = context.interruption.get();
+    CO_ASSIGN_OR_RETURN(const auto table,
+                        co_await context.catalog->load_table(*entry, interruption));
+    CO_ASSIGN_OR_RETURN(
+        counter, co_await find_counter(context.catalog->make_reader(interruption), table, sequence));
+  }
+  if (!counter.row_id) CO_RETURN_IF_ERROR(check_initial_position(*context.catalog, sequence));
   co_return counter.position;
 }
 

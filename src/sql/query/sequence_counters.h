@@ -10,6 +10,7 @@
 /// The stored positions of all sequences, in a table that no statement can name or lock.
 namespace fenceline {
 
+class Catalog;
 class Transaction;
 struct StatementContext;
 
@@ -32,6 +33,11 @@ struct SequenceRange {
                                                        std::string_view name,
                                                        SequencePosition position,
                                                        std::int64_t max_count);
+
+/// For a counter that is not stored, and would begin at `first_value`.
+/// Errors: kObjectNotInPrerequisiteState if a recovery point has dropped it.
+[[nodiscard]] Status check_initial_position(const Catalog& catalog,
+                                            const SequenceDefinition& sequence);
 
 /// Reads the server's newest snapshot at every isolation level.
 Task<Result<SequencePosition>> read_counter(const StatementContext& context,

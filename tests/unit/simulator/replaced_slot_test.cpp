@@ -9,16 +9,11 @@ namespace {
 
 constexpr std::uint64_t kSeedCount = 500;
 
-TEST(ReplacedSlot, EachReportedOutcomeIsTrue) {
+Statistics check_outcomes(double non_atomic_checkpoint_rate) {
   Statistics totals;
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    Scenario scenario = generate_scenario(seed);
-    scenario.history_fault = HistoryFault::kReplacedSlots;
-    scenario.candidate_count = 2 + (seed % 2);
-    scenario.fault_duration = 15s;
-    scenario.faults.clock_jump_rate = 0;
-    scenario.faults.pause_rate = 0.01;
-    scenario.faults.non_atomic_slot_rate = 0.3;
+    Scenario scenario = generate_replacement_scenario(seed);
+    scenario.faults.non_atomic_checkpoint_rate = non_atomic_checkpoint_rate;
     const SimulationResult result = run_simulation(scenario, seed);
     EXPECT_FALSE(result.violation) << "seed=" << seed << ": " << result.violation->message;
     for (const auto& [name, count] : result.statistics) totals[name] += count;
@@ -27,6 +22,41 @@ TEST(ReplacedSlot, EachReportedOutcomeIsTrue) {
   EXPECT_GT(totals["commits"], kSeedCount);
   // A second takeover during the checkpoint of the first can leave a log that needs `reincarnate`.
   EXPECT_LT(totals["refused_logs"], kSeedCount / 50);
+  return totals;
+}
+
+TEST(ReplacedSlot, EachReportedOutcomeIsTrue) { check_outcomes(0); }
+
+TEST(ReplacedSlot, EachReportedOutcomeIsTrueIfTheCheckpointIsReplacedToo) {
+  EXPECT_GT(check_outcomes(0.5)["replaced_pointers"], kSeedCount / 2);
+}
+
+TEST(ReplacedSlot, NoServerExitsIfOnlyTheCheckpointIsReplaced) {
+  Statistics totals;
+  for (std::uint64_t seed = 1; seed <= kSeedCount / 2; ++seed) {
+    Scenario scenario = generate_replacement_scenario(seed);
+    scenario.faults.non_atomic_slot_rate = 0;
+    scenario.faults.non_atomic_checkpoint_rate = 0.5;
+    const SimulationResult result = run_simulation(scenario, seed);
+    EXPECT_FALSE(result.violation) << "seed=" << seed << ": " << result.violation->message;
+    for (const auto& [name, count] : result.statistics) totals[name] += count;
+  }
+  EXPECT_GT(totals["replaced_pointers"], kSeedCount / 2);
+  EXPECT_EQ(totals["exits"], 0);
+  EXPECT_EQ(totals["refused_logs"], 0);
+}
+
+/// The open bug N01, as a strict expected failure: see journal/bug-N01-late-conditional-write.md.
+TEST(ReplacedSlot, ExpectedFailureAnOutcomeIsWrongIfTheLeaseIsReplacedToo) {
+  for (std::uint64_t seed = 1; seed <= 10 * kSeedCount; ++seed) {
+    Scenario scenario = generate_replacement_scenario(seed);
+    scenario.faults.non_atomic_lease_rate = 0.05;
+    if (const auto violation = run_simulation(scenario, seed).violation) {
+      fmt::println("seed={}: {}", seed, violation->message);
+      return;
+    }
+  }
+  FAIL() << "no seed violates a promise; if N01 is fixed, make this an ordinary test";
 }
 
 }  // namespace
