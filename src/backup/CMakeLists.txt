@@ -1,1 +1,1 @@
-fenceline_add_library(backup PUBLIC fenceline_maintenance)
+fenceline_add_library(backup PUBLIC fenceline_maintenance TEST fenceline_simulator)

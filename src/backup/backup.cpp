@@ -38,11 +38,15 @@ Task<Result<proto::Lease>> Backup::read_source_lease() const {
 }
 
 Task<Status> Backup::copy_present_position() {
-  CO_ASSIGN_OR_RETURN(const proto::Lease lease, co_await read_source_lease());
+  CO_ASSIGN_OR_RETURN(proto::Lease lease, co_await read_source_lease());
   const bool is_opening = !log_ || log_->get_incarnation().value != lease.incarnation();
   if (is_opening) {
     CO_ASSIGN_OR_RETURN(log_, co_await BackupLog::open_log(target_, lease));
     complete_listing_time_ = make_deadline(options_.listing_delay);
+    // Another run can have advanced the target beyond the first read.
+    CO_ASSIGN_OR_RETURN(lease, co_await read_source_lease());
+    if (log_->get_incarnation().value != lease.incarnation())
+      co_return make_error(ErrorCode::kUnavailable, "--store has got another incarnation");
   }
   const LogState* base = log_->get_state();
   if (is_opening || base->next_slot != lease.next_slot() || lease.is_backup()) {
@@ -51,6 +55,10 @@ Task<Status> Backup::copy_present_position() {
                         co_await fetch_log(source_, lease, base, slot_limit));
     CO_RETURN_IF_ERROR(co_await copy_position(std::move(source_log)));
   }
+  if (is_opening) CO_RETURN_IF_ERROR(co_await log_->record_log_end());
+  if (base != nullptr && !has_completed_fences_)
+    CO_RETURN_IF_ERROR(co_await log_->complete_fences(source_));
+  has_completed_fences_ = true;
   status_.held_garbage_ordinal = log_->get_state()->garbage.get_end_ordinal();
   if (log_->get_pointer().needs_sweep() && !sweep_time_) sweep_time_ = complete_listing_time_;
   co_return Status();
@@ -60,7 +68,7 @@ Task<Status> Backup::copy_position(FetchedLog source_log) {
   const LogState& state = source_log.state;
   const LogState* base = log_->get_state();
   if (state.lsn == Lsn()) co_return make_error(ErrorCode::kNotFound, "--store has no commit yet");
-  if (base != nullptr && !source_log.continues_base)
+  if (!source_log.continues_base)
     CO_RETURN_IF_ERROR(co_await log_->check_continuation(source_, state));
   if (base != nullptr && base->next_slot == state.next_slot) co_return Status();
   status_.source_lsn = state.lsn;
@@ -68,7 +76,8 @@ Task<Status> Backup::copy_position(FetchedLog source_log) {
       (base != nullptr ? *base : state).garbage.get_end_ordinal();
   status_.held_garbage_ordinal = first_new_ordinal;
 
-  ObjectCopier copier(source_, target_, base, options_.get_executor, status_.counts);
+  ObjectCopier copier(source_, target_, base, *state.history.lost_objects, options_.get_executor,
+                      status_.counts);
   const RootVisitor copy_trees = std::bind_front(&ObjectCopier::copy_trees, &copier);
   CO_ASSIGN_OR_RETURN(auto garbage_trees,
                       co_await visit_retained_roots(source_, state, base, copy_trees));

@@ -60,6 +60,7 @@ class Backup {
   const BackupOptions options_;
   /// Absent after an error, which leaves the outcome of a write unknown.
   std::optional<BackupLog> log_;
+  bool has_completed_fences_ = false;
   BackupStatus status_;
   /// From this time on, listings show all garbage that the target has missed.
   TimePoint complete_listing_time_;

@@ -1,9 +1,14 @@
 #include "backup/backup_log.h"
 
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <ranges>
 #include <set>
 
 #include "common/assertion.h"
 #include "common/concurrency.h"
+#include "history/history_reader.h"
 #include "log/database_identity.h"
 #include "log/effects.h"
 
@@ -17,17 +22,18 @@ std::unexpected<Error> make_refusal(std::string_view cause) {
                     cause);
 }
 
-/// Succeeds if `key` has `bytes` afterwards.
+/// Succeeds if `key` has `bytes` afterwards. Replaces only a damaged object.
 Task<Status> create_object(ObjectStore& target, std::string key, SharedBytes bytes) {
-  const WriteCondition condition{.must_be_absent = true};
+  WriteCondition condition{.must_be_absent = true};
   for (int attempt_count = 1;; ++attempt_count) {
     const auto result = co_await target.write_object(key, bytes, condition,
                                                      make_backup_request_options(bytes.size()));
     if (result) co_return Status();
     CO_ASSIGN_OR_RETURN(const ObjectContent stored, co_await read_if_present(target, key));
     if (stored.bytes == bytes) co_return Status();
-    if (!stored.entity_tag.empty()) break;
+    if (has_valid_checksum(stored.bytes.get_view())) break;
     if (attempt_count == kMaxBackupAttemptCount) co_return std::unexpected(result.error());
+    condition = make_swap_condition(stored.entity_tag);
   }
   co_return make_error(
       ErrorCode::kPreconditionFailed,
@@ -43,14 +49,20 @@ Task<Status> replace_object(ObjectStore& target, std::string_view key, const Obj
   co_return Status();
 }
 
-Task<Status> copy_fence(ObjectReader& source, ObjectStore& target, std::string key) {
-  CO_ASSIGN_OR_RETURN(const ObjectContent fence, co_await read_if_present(source, key));
-  // No table needs it, and `verify` reports it for both.
-  if (fence.entity_tag.empty()) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto slot, decode_log_object<proto::LogSlot>(fence.bytes));
-  // A late write has replaced it. As the backup's next slot, that discarded commit would appear.
-  if (!is_takeover(slot)) co_return Status();
-  co_return co_await create_object(target, key, fence.bytes);
+/// Object IDs repeat among databases, so a pass would take such an object for its own copy.
+Task<Status> require_no_database_key(ObjectStore& target) {
+  const auto key = co_await find_database_key(target, target);
+  // A target that refuses listings must still get the commits.
+  if (!key && key.error().code == ErrorCode::kAccessDenied) co_return Status();
+  CO_RETURN_IF_ERROR(key);
+  if (!*key || **key == kLeaseKey) co_return Status();
+  co_return make_refusal(fmt::format("--to has no `lease`, but the key `{}` of a database", **key));
+}
+
+/// Returns the primary that wrote `bytes` as the fence of `epoch`, or 0 for any other object.
+std::uint64_t find_fence_writer(const SharedBytes& bytes, Epoch epoch) {
+  const auto slot = decode_log_object<proto::LogSlot>(bytes);
+  return slot && is_takeover(*slot) && Epoch{slot->epoch()} == epoch ? slot->writer_id() : 0;
 }
 
 }  // namespace
@@ -65,6 +77,7 @@ Task<Result<BackupLog>> BackupLog::open_log(ObjectStore& target, proto::Lease so
   CO_ASSIGN_OR_RETURN(const auto contents, co_await await_all(std::move(reads), 4));
   const auto is_present = [](const ObjectContent& content) { return !content.entity_tag.empty(); };
   if (std::ranges::none_of(contents, is_present)) {
+    CO_RETURN_IF_ERROR(co_await require_no_database_key(target));
     proto::Lease lease;
     lease.set_incarnation(source_lease.incarnation());
     lease.set_next_slot(1);
@@ -100,46 +113,114 @@ Task<Result<BackupLog>> BackupLog::open_log(ObjectStore& target, proto::Lease so
     CO_RETURN_IF_ERROR(
         co_await replace_object(target, kLeaseKey, stored_lease, encode_log_object(lease)));
   }
-  if (!is_present(contents[2])) co_return log;
-  CO_ASSIGN_OR_RETURN(FetchedLog fetched, co_await fetch_log(target, lease, nullptr, 0));
-  if (fetched.state.incarnation != log.state_.incarnation)
-    co_return make_refusal("`fenceline reincarnate` has begun to promote the backup");
-  log.state_ = std::move(fetched.state);
-  log.pointer_ = fetched.pointer;
-  log.pointer_entity_tag_ = fetched.pointer_entity_tag;
-  if (!is_present(stored_identity)) CO_RETURN_IF_ERROR(co_await log.create_identity());
+  log.has_identity_ = is_present(stored_identity);
+  if (is_present(contents[2])) CO_RETURN_IF_ERROR(co_await log.read_state(lease, contents[2]));
+  if (log.has_state_) CO_RETURN_IF_ERROR(co_await log.create_identity());
   co_return log;
 }
 
+Task<Status> BackupLog::read_state(proto::Lease lease, ObjectContent stored_pointer) {
+  Result<FetchedLog> fetched = co_await fetch_log(*target_, lease, nullptr, 0);
+  if (!fetched && !is_object_damage(fetched.error())) co_return std::unexpected(fetched.error());
+  if (fetched) {
+    pointer_ = fetched->pointer;
+    pointer_entity_tag_ = fetched->pointer_entity_tag;
+  } else {
+    pointer_ = decode_log_object<proto::CheckpointPointer>(stored_pointer.bytes).value_or(pointer_);
+    pointer_entity_tag_ = stored_pointer.entity_tag;
+  }
+  if (pointer_.next_slot() > 0 && pointer_.incarnation() != lease.incarnation())
+    co_return make_refusal("`fenceline reincarnate` has begun to promote the backup");
+  if (!fetched) {
+    spdlog::warn("replacing the log of the backup: {}", fetched.error().message);
+    co_return Status();
+  }
+  state_ = std::move(fetched->state);
+  has_state_ = !pointer_entity_tag_.empty();
+  co_return Status();
+}
+
 /// Follows the first checkpoint, so that a replica waits for the first copy.
-Task<Status> BackupLog::create_identity() const {
+Task<Status> BackupLog::create_identity() {
+  if (std::exchange(has_identity_, true)) co_return Status();
   DatabaseIdentity identity = generate_identity();
   identity.incarnation = state_.incarnation;
   identity.is_backup = true;
-  return create_object(*target_, std::string(kIdentityKey), encode_identity(identity));
+  co_return co_await create_object(*target_, std::string(kIdentityKey), encode_identity(identity));
 }
 
 /// An epoch has one writer. So two logs with the same fence agree until either has the next one.
 Task<Status> BackupLog::check_continuation(ObjectReader& source, const LogState& state) const {
-  const std::string key = format_slot_key(state_.epochs.rbegin()->second.takeover_slot);
-  if (state.next_slot >= state_.next_slot &&
-      state.find_epoch_before(state_.next_slot) == state_.get_epoch()) {
+  const SlotIndex next_slot = has_state_ ? state_.next_slot : pointer_.next_slot();
+  const Epoch epoch = has_state_ ? state_.get_epoch() : Epoch{pointer_.epoch()};
+  if (next_slot == 0) co_return Status();
+  if (state.next_slot >= next_slot && state.find_epoch_before(next_slot) == epoch) {
+    const SlotIndex index = state.epochs.at(epoch).takeover_slot;
+    const std::string key = format_slot_key(index);
     CO_ASSIGN_OR_RETURN(const ObjectContent original, co_await read_if_present(source, key));
     CO_ASSIGN_OR_RETURN(const ObjectContent copy, co_await read_if_present(*target_, key));
-    if (original.bytes == copy.bytes || original.entity_tag.empty() || copy.entity_tag.empty())
+    // A fence that is lost, damaged or replaced by a late write is not evidence of another history.
+    const bool has_other_fence = find_fence_writer(original.bytes, epoch) != 0 &&
+                                 find_fence_writer(copy.bytes, epoch) != 0 &&
+                                 original.bytes != copy.bytes;
+    if (!has_other_fence && (!has_state_ || state_.epochs.at(epoch).takeover_slot == index))
       co_return Status();
-    // Bytes that were damaged in transit are not evidence of another history.
-    CO_RETURN_IF_ERROR(decode_log_object<proto::LogSlot>(original.bytes));
-    CO_RETURN_IF_ERROR(decode_log_object<proto::LogSlot>(copy.bytes));
   }
   co_return make_refusal(fmt::format(
       "the source was restored: its log at lsn={} does not continue the backup's at lsn={}",
       state.lsn, state_.lsn));
 }
 
+Task<Status> BackupLog::write_log_end(Epoch epoch) const {
+  proto::LogEnd log_end;
+  log_end.set_next_slot(state_.next_slot);
+  log_end.set_epoch(epoch.value);
+  log_end.set_incarnation(state_.incarnation.value);
+  return create_object(*target_, format_log_end_key(state_.next_slot, epoch),
+                       encode_log_object(log_end));
+}
+
+Task<Status> BackupLog::record_log_end() const {
+  const std::string key = format_log_end_key(state_.next_slot, state_.get_epoch());
+  CO_ASSIGN_OR_RETURN(const ObjectContent stored, co_await read_if_present(*target_, key));
+  if (has_valid_checksum(stored.bytes.get_view())) co_return Status();
+  co_return co_await write_log_end(state_.get_epoch());
+}
+
+Task<Status> BackupLog::copy_fences(ObjectReader& source, const LogState& state,
+                                    SlotIndex first_slot) const {
+  // After a reincarnation, one fence can serve several epochs.
+  std::map<SlotIndex, Epoch> last_epochs;
+  for (const auto& [epoch, epoch_state] : state.epochs)
+    last_epochs[epoch_state.takeover_slot] = epoch;
+  const std::vector fences(last_epochs.lower_bound(first_slot), last_epochs.end());
+  const auto start_copy = [&](std::size_t index) {
+    return copy_fence(source, fences[index].first, fences[index].second);
+  };
+  co_return co_await run_concurrently(fences.size(), kMaxConcurrentWrites, start_copy);
+}
+
+Task<Status> BackupLog::copy_fence(ObjectReader& source, SlotIndex index, Epoch epoch) const {
+  const std::string key = format_slot_key(index);
+  CO_ASSIGN_OR_RETURN(const ObjectContent copy, co_await read_if_present(*target_, key));
+  if (has_valid_checksum(copy.bytes.get_view())) co_return Status();
+  CO_ASSIGN_OR_RETURN(const ObjectContent original, co_await read_if_present(source, key));
+  const auto slot = decode_log_object<proto::LogSlot>(original.bytes);
+  if (slot && is_fence(*slot, epoch))
+    co_return co_await create_object(*target_, key, original.bytes);
+  // The fence is lost, or a late write has replaced it. As the backup's next slot, that write's
+  // discarded commit would appear, so the backup gets a fence without a writer.
+  const Checksum previous = slot ? Checksum{slot->previous_checksum()} : state_.last_checksum;
+  const LogState position{state_.incarnation, index, previous};
+  co_return co_await create_object(*target_, key,
+                                   encode_log_object(position.make_takeover_slot(epoch, 0, "")));
+}
+
 Task<Status> BackupLog::append_slots(FetchedLog log) {
   FENCELINE_ASSERT(!log.slots.empty() &&
                    state_.next_slot + log.slots.size() == log.state.next_slot);
+  if (log.state.get_epoch() > state_.get_epoch())
+    CO_RETURN_IF_ERROR(co_await write_log_end(log.state.get_epoch()));
   const auto create_slot = [&](std::size_t offset) {
     return create_object(*target_, format_slot_key(state_.next_slot + offset), log.slots[offset]);
   };
@@ -154,33 +235,33 @@ Task<Status> BackupLog::append_slots(FetchedLog log) {
       co_await run_concurrently(log.slots.size() - 1, kMaxConcurrentWrites, create_other_slot));
   CO_RETURN_IF_ERROR(co_await create_slot(last_offset));
   state_ = std::move(log.state);
-  co_return Status();
+  co_return co_await write_log_end(state_.get_epoch());
 }
 
 Task<Status> BackupLog::write_checkpoint(ObjectReader& source, LogState state, bool needs_sweep) {
-  const bool is_first = get_state() == nullptr;
-  std::set<SlotIndex> fences;
-  for (const auto& [epoch, epoch_state] : state.epochs) fences.insert(epoch_state.takeover_slot);
-  const std::vector new_fences(fences.lower_bound(state_.next_slot), fences.end());
-  const auto start_copy = [&](std::size_t index) {
-    return copy_fence(source, *target_, format_slot_key(new_fences[index]));
-  };
-  CO_RETURN_IF_ERROR(
-      co_await run_concurrently(new_fences.size(), kMaxConcurrentWrites, start_copy));
+  CO_RETURN_IF_ERROR(co_await copy_fences(source, state, state_.next_slot));
   Checkpoint checkpoint = encode_checkpoint(state);
   checkpoint.pointer.set_needs_sweep(needs_sweep);
   CO_RETURN_IF_ERROR(co_await create_object(*target_, format_snapshot_key(checkpoint.pointer),
                                             checkpoint.snapshot));
-  std::vector<std::string> superseded_keys(1, format_snapshot_key(pointer_));
-  for (SlotIndex slot = pointer_.next_slot(); slot < state_.next_slot; ++slot) {
-    if (!fences.contains(slot)) superseded_keys.push_back(format_slot_key(slot));
+  std::set<std::string> superseded_keys;
+  if (pointer_.next_slot() > 0) superseded_keys.insert(format_snapshot_key(pointer_));
+  for (SlotIndex slot = pointer_.next_slot(); has_state_ && slot <= state_.next_slot; ++slot) {
+    superseded_keys.insert(format_log_end_key(slot, state_.find_epoch_before(slot)));
+    if (slot < state_.next_slot) superseded_keys.insert(format_slot_key(slot));
   }
+  superseded_keys.erase(format_snapshot_key(checkpoint.pointer));
+  for (const EpochState& epoch : state.epochs | std::views::values)
+    superseded_keys.erase(format_slot_key(epoch.takeover_slot));
   CO_RETURN_IF_ERROR(co_await swap_pointer(checkpoint.pointer));
   state_ = std::move(state);
-  if (is_first) co_return co_await create_identity();
+  has_state_ = true;
+  CO_RETURN_IF_ERROR(co_await create_identity());
+  CO_RETURN_IF_ERROR(co_await write_log_end(state_.get_epoch()));
+  if (superseded_keys.empty()) co_return Status();
   // The log holds no rows, and a primary truncates what remains of it after a promotion.
-  std::ignore =
-      co_await target_->delete_objects(std::move(superseded_keys), make_backup_request_options());
+  std::ignore = co_await target_->delete_objects(std::ranges::to<std::vector>(superseded_keys),
+                                                 make_backup_request_options());
   co_return Status();
 }
 

@@ -11,13 +11,6 @@ namespace {
 constexpr SlotIndex kMaxConcurrentSlotReads = 64;
 constexpr std::uint64_t kMaxSnapshotSize = 256 << 20;
 
-bool has_valid_checksum(std::string_view envelope) {
-  if (envelope.size() < sizeof(std::uint64_t)) return false;
-  const std::string_view content = envelope.substr(0, envelope.size() - sizeof(std::uint64_t));
-  return compute_checksum(content).value ==
-         load_big_endian<std::uint64_t>(&envelope[content.size()]);
-}
-
 Status apply_slot(const proto::LogSlot& slot, const SharedBytes& bytes, FetchedLog& log) {
   ASSIGN_OR_RETURN(const std::vector<Commit> commits, log.state.apply_slot(slot, bytes));
   log.slots.push_back(bytes);
@@ -70,6 +63,13 @@ RequestOptions make_backup_request_options(std::uint64_t size) {
   return {RequestClass::kCollection, make_transfer_deadline(std::chrono::seconds(20), size)};
 }
 
+bool has_valid_checksum(std::string_view envelope) {
+  if (envelope.size() < sizeof(std::uint64_t)) return false;
+  const std::string_view content = envelope.substr(0, envelope.size() - sizeof(std::uint64_t));
+  return compute_checksum(content).value ==
+         load_big_endian<std::uint64_t>(&envelope[content.size()]);
+}
+
 Task<Result<ObjectContent>> read_if_present(ObjectReader& reader, std::string key) {
   const std::uint64_t max_size = key.starts_with(kSnapshotPrefix) ? kMaxSnapshotSize : 0;
   for (int attempt_count = 1;; ++attempt_count) {
@@ -91,6 +91,10 @@ Task<Result<FetchedLog>> fetch_log(ObjectReader& reader, proto::Lease lease, con
   if (!pointer.entity_tag.empty()) {
     CO_ASSIGN_OR_RETURN(log.pointer, decode_log_object<proto::CheckpointPointer>(pointer.bytes));
   }
+  log.pointer = select_checkpoint(log.pointer, lease);
+  // A late write can still replace a pointer past a contested slot.
+  if (lease.has_checkpoint() && log.pointer.next_slot() > lease.next_slot())
+    log.pointer = lease.checkpoint();
   const SlotIndex end_slot = std::max(lease.next_slot(), log.pointer.next_slot());
   if (base != nullptr && std::max(end_slot, base->next_slot) < slot_limit) {
     log.state = *base;

@@ -9,8 +9,8 @@
 /// acknowledged before `lease` was read.
 ///
 /// Race: a contested slot can be replaced, and a stalled fence can land in a truncated slot. So the
-/// read ends at the last slot that `lease` or `checkpoint` records, never at a fence that only a
-/// slot shows, and the checksum chain confirms the slots before it.
+/// read ends at the last slot that `lease` records, never at a fence that only a slot shows,
+/// and the checksum chain confirms the slots before it.
 namespace fenceline {
 
 /// A pass needs each of its requests to succeed, so it repeats those that the store's client does
@@ -19,6 +19,8 @@ inline constexpr int kMaxBackupAttemptCount = 4;
 
 /// For a request of the backup that transfers `size` bytes.
 RequestOptions make_backup_request_options(std::uint64_t size = 0);
+
+bool has_valid_checksum(std::string_view envelope);
 
 /// Reads an object of the log, again if it is damaged. An absent one gives an empty entity tag.
 Task<Result<ObjectContent>> read_if_present(ObjectReader& reader, std::string key);

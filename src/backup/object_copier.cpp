@@ -80,8 +80,9 @@ Task<Status> ObjectCopier::copy_tree(ObjectReference object) {
     return asio::co_spawn(get_executor_(), load_object(source_, object), asio::use_awaitable);
   };
   Result<LoadedObject> loaded = co_await retry_after_corruption(start_load);
-  if (!loaded && copies_garbage_ && is_object_damage(loaded.error())) {
-    lacks_garbage_ = true;
+  if (!loaded && is_object_damage(loaded.error()) &&
+      (copies_garbage_ || lost_objects_.contains(object.id))) {
+    lacks_garbage_ |= copies_garbage_;
     co_return Status();
   }
   if (!loaded) co_return std::unexpected(loaded.error());

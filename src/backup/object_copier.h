@@ -24,12 +24,14 @@ struct CopyCounts {
 class ObjectCopier {
  public:
   /// `base` is the state of the target, or null. Each object is verified and signed on the executor
-  /// that `get_executor` returns.
+  /// that `get_executor` returns. The source may lack `lost_objects`.
   ObjectCopier(ObjectReader& source, ObjectStore& target, const LogState* base,
-               std::function<Executor()> get_executor, CopyCounts& counts)
+               const std::set<ObjectId>& lost_objects, std::function<Executor()> get_executor,
+               CopyCounts& counts)
       : source_(source),
         target_(target),
         base_(base),
+        lost_objects_(lost_objects),
         get_executor_(std::move(get_executor)),
         counts_(counts) {}
 
@@ -48,6 +50,7 @@ class ObjectCopier {
   ObjectReader& source_;
   ObjectStore& target_;
   const LogState* const base_;
+  const std::set<ObjectId>& lost_objects_;
   const std::function<Executor()> get_executor_;
   CopyCounts& counts_;
   bool copies_garbage_ = false;

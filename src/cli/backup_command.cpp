@@ -67,7 +67,7 @@ Task<> exit_on_signal(const BackupStatus& status, bool follows) {
   const Executor executor = co_await asio::this_coro::executor;
   asio::signal_set signals(executor, SIGTERM, SIGINT);
   co_await signals.async_wait(asio::use_awaitable);
-  exit_with_report(status, follows && status.lsn > Lsn()
+  exit_with_report(status, follows && status.confirmation_time
                                ? Status()
                                : make_error(ErrorCode::kQueryCanceled,
                                             "the backup was interrupted; run the command again"));
@@ -106,8 +106,8 @@ Task<Status> run_passes(Backup& backup, PrimaryLink& link, bool follows) {
       co_await sweep_when_due(backup, !follows);
       if (!follows) break;
     } else if (std::ranges::contains(kPermanentCodes, result.error().code) ||
-               (result.error().code == kAccessDenied && !status.confirmation_time) ||
-               (!follows && failure_count == kMaxFailureCount)) {
+               (!follows &&
+                (result.error().code == kAccessDenied || failure_count == kMaxFailureCount))) {
       co_return result;
     } else {
       spdlog::warn("cannot advance the backup from lsn={}: {}", status.lsn, result.error().message);

@@ -49,6 +49,7 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
                 "the first copy of this backup is incomplete; run `fenceline backup` again");
           }
           is_backup_ = lease.is_backup();
+          if (is_backup_ && listing_delay) require_published_slots();
           if (!is_replaced) log_.check_lease(lease);
           // Without `checkpoint`, a truncated log of release 1 looks like a new one.
           if (listing_delay && lease.incarnation() == 0 && log_.get_state().lsn == Lsn()) {
@@ -68,6 +69,32 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
   }
 
  private:
+  void require_published_slots() {
+    const ListEffect list{std::string(kLogEndPrefix),
+                          format_log_end_key(end_slot_, Epoch{UINT32_MAX})};
+    send_request(list, [this](const EffectResult& listing) {
+      return listing.transform([this](const EffectOutput& output) {
+        const auto keys = output.keys | std::views::reverse;
+        const auto last_key = std::ranges::find_if(
+            keys, [](const std::string& key) { return parse_log_end_key(key).has_value(); });
+        if (last_key != keys.end()) read_log_end(*last_key);
+      });
+    });
+  }
+
+  void read_log_end(const std::string& key) {
+    send_request(ReadEffect{key}, [this, key](const EffectResult& result) -> Status {
+      if (is_absent(result)) return {};
+      RETURN_IF_ERROR(result);
+      // The key is evidence even if its content is damaged.
+      const auto log_end = decode_log_object<proto::LogEnd>(result->bytes);
+      if (!log_end || log_end->incarnation() == log_.get_state().incarnation.value)
+        log_.require_slots(parse_log_end_key(key).value().next_slot(),
+                           fmt::format("{} exists", key));
+      return {};
+    });
+  }
+
   void list_later_keys(std::string_view prefix) {
     const std::string end_key =
         end_slot_ == 0 ? "" : format_slot_key(end_slot_).replace(0, kSlotPrefix.size(), prefix);

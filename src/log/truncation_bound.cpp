@@ -6,6 +6,8 @@ namespace fenceline {
 namespace {
 
 constexpr Duration kListingInterval = std::chrono::milliseconds(250);
+/// Keeps the read of `lease` from failing most passes while the store rejects many requests.
+constexpr int kMaxLeaseAttemptCount = 4;
 
 proto::CheckpointPointer find_newest_snapshot(const std::vector<std::string>& keys) {
   proto::CheckpointPointer newest;
@@ -14,6 +16,27 @@ proto::CheckpointPointer find_newest_snapshot(const std::vector<std::string>& ke
     if (pointer && pointer->next_slot() > newest.next_slot()) newest = *pointer;
   }
   return newest;
+}
+
+/// Bytes that were damaged in transit vary, so only equal ones show that `lease` is damaged.
+void read_stable_lease(Effects& effects, const Continuation& continuation,
+                       const std::optional<SharedBytes>& damaged_bytes = std::nullopt) {
+  effects.request_with_retries(ReadEffect{std::string(kLeaseKey)}, kMaxLeaseAttemptCount,
+                               [=, &effects](const EffectResult& result) {
+                                 if (!result || result->bytes == damaged_bytes ||
+                                     decode_log_object<proto::Lease>(result->bytes))
+                                   return continuation(result);
+                                 read_stable_lease(effects, continuation, result->bytes);
+                               });
+}
+
+/// Returns `pointer`, or the pointer in the read `lease` if a late write has moved it behind that.
+Result<proto::CheckpointPointer> apply_lease(const proto::CheckpointPointer& pointer,
+                                             const EffectResult& lease) {
+  if (is_absent(lease)) return pointer;
+  RETURN_IF_ERROR(lease);
+  const auto decoded = decode_log_object<proto::Lease>(lease->bytes);
+  return decoded ? select_checkpoint(pointer, *decoded) : pointer;
 }
 
 /// Each step passes a copy of itself to the next one.
@@ -83,8 +106,26 @@ struct TruncationBoundRead {
 
 void read_truncation_bound(Effects& effects, IncarnationId incarnation, SlotIndex index,
                            PointerCallback callback) {
-  const TruncationBoundRead read{&effects, incarnation, index, std::move(callback)};
+  // The two reads are concurrent, so that `lease` adds no round trip.
+  struct Replies {
+    std::optional<Result<proto::CheckpointPointer>> pointer;
+    std::optional<EffectResult> lease;
+  };
+  const auto replies = std::make_shared<Replies>();
+  const auto conclude = [replies, callback = std::move(callback)] {
+    if (!replies->pointer || !replies->lease) return;
+    callback(*replies->pointer ? apply_lease(**replies->pointer, *replies->lease)
+                               : *replies->pointer);
+  };
+  const TruncationBoundRead read{&effects, incarnation, index, [=](const auto& pointer) {
+                                   replies->pointer = pointer;
+                                   conclude();
+                                 }};
   read.require_damaged_checkpoint(&TruncationBoundRead::read_lease);
+  read_stable_lease(effects, [=](const EffectResult& result) {
+    replies->lease = result;
+    conclude();
+  });
 }
 
 }  // namespace fenceline

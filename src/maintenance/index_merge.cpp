@@ -11,6 +11,7 @@
 #include "catalog/index_coverage.h"
 #include "catalog/index_progress.h"
 #include "common/metrics.h"
+#include "history/history_reader.h"
 #include "maintenance/merge_policy.h"
 
 namespace fenceline {
@@ -273,11 +274,29 @@ Task<Result<std::unique_ptr<TableStep>>> make_column_step(ObjectCache& cache,
   co_return step;
 }
 
+/// A merged segment only repeats the segments of the partitions, so a damaged one is released.
+Task<Result<std::unique_ptr<TableStep>>> make_repair_step(ObjectCache& cache,
+                                                          const TableVersion& table,
+                                                          MergeStepLimits limits) {
+  for (const MergedSegmentReference& reference : table.merged_segments) {
+    const auto segment =
+        co_await load_merged_segment(cache, reference.object, RequestClass::kCollection);
+    if (segment) continue;
+    if (!is_object_damage(segment.error())) co_return std::unexpected(segment.error());
+    auto step = std::make_unique<MergeStep>(table, reference.column, limits);
+    step->release_segment(reference.object);
+    co_return step;
+  }
+  co_return nullptr;
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<TableStep>>> make_index_merge_step(ObjectCache& cache,
                                                                const TableVersion& table,
                                                                MergeStepLimits limits) {
+  CO_ASSIGN_OR_RETURN(auto repair, co_await make_repair_step(cache, table, limits));
+  if (repair) co_return repair;
   for (const ColumnId column : table.definition->get_indexed_columns()) {
     if (limits.skips_unfinished_indexes && !is_index_finished(table.partitions, column)) continue;
     CO_ASSIGN_OR_RETURN(auto step, co_await make_column_step(cache, table, column, limits));

@@ -11,8 +11,6 @@
 namespace fenceline {
 namespace {
 
-/// Its tables hold the users and schemas.
-constexpr std::string_view kSystemSchemaName = "fenceline";
 constexpr std::size_t kMaxConcurrentSlotReads = 32;
 /// Each step back to an earlier position checks the whole database again.
 constexpr int kMaxRewindCount = 8;
@@ -118,16 +116,19 @@ std::optional<LogState> rewind_series(const SlotSeries& series, const Verificati
   return replay_slots(count - 1);
 }
 
-/// Returns a message if `log` has transactions after the last epoch that `lease` or `checkpoint`
-/// names. A restore in place that left slots behind would be undone by their replay.
+/// Returns a message if `log` has transactions after the last epoch that `lease`, `checkpoint` or
+/// `log_end` names. A restore in place that left slots behind would be undone by their replay.
 std::optional<std::string> describe_later_epoch(const AuditedLog& log,
-                                                const MutableObjects& objects) {
+                                                const MutableObjects& objects,
+                                                const proto::LogEnd& log_end) {
   const proto::Lease lease = objects.lease.message.value_or(proto::Lease());
   const Epoch named_epoch{
-      std::max(lease.epoch(), objects.pointer.message ? objects.pointer.message->epoch() : 0)};
+      std::max({lease.epoch(), log_end.epoch(),
+                objects.pointer.message ? objects.pointer.message->epoch() : 0})};
   const auto& epochs = log.state.epochs;
   const std::ranges::subrange later_epochs(epochs.upper_bound(named_epoch), epochs.end());
-  if (lease.is_backup() ||
+  // A backup of release 3 does not record its last epoch.
+  if ((lease.is_backup() && log_end.epoch() == 0) ||
       std::ranges::none_of(later_epochs | std::views::values, has_transactions))
     return std::nullopt;
   return fmt::format(
@@ -143,8 +144,10 @@ bool ends_with_fence(const LogState& state) {
 /// Identifies what remains of the database, so that the acceptance of one loss covers no other.
 std::string format_loss_id(const RecoveryPoint& point) {
   const VerificationReport& losses = point.losses;
-  if (losses.damaged_tables.empty()) return fmt::format("{}", point.state.lsn);
-  std::string description = fmt::format("{}", losses.problems.size());
+  if (losses.reported_objects.empty()) return fmt::format("{}", point.state.lsn);
+  std::string description =
+      fmt::format("{} {}", losses.problems.size(), losses.intact_history_lsn.value_or(Lsn()));
+  for (const ObjectId& object : losses.reported_objects) description += format_object_key(object);
   for (const TableId table : losses.damaged_tables)
     description += fmt::format(" {} {}", table.value, losses.lost_tables.contains(table));
   return fmt::format("{}:{:016x}", point.state.lsn, compute_checksum(description).value);
@@ -174,7 +177,7 @@ class RecoverySearch {
       co_return std::unexpected(log.error());
     }
     if (log) {
-      problem_ = describe_later_epoch(*log, objects_);
+      problem_ = describe_later_epoch(*log, objects_, log_end_);
       if (!problem_) problem_ = describe_unrecorded_end(*log);
       CO_RETURN_IF_ERROR(co_await add_point(log->state));
       points_.back().is_log_complete = !log->problem;
@@ -204,10 +207,15 @@ class RecoverySearch {
     CO_ASSIGN_OR_RETURN(log,
                         co_await confirm_log_end(reader_, lister_, log, options_.listing_delay));
     has_running_primary_ = log.has_running_primary;
+    const bool is_backup = objects_.lease.message && objects_.lease.message->is_backup();
+    if (is_backup) {
+      CO_ASSIGN_OR_RETURN(
+          log_end_, co_await find_last_log_end(lister_, start_time_ + options_.listing_delay));
+    }
     // The unpublished slots of a backup can follow the fence of an interrupted promotion. The
     // audit then stops before it reads `lease`.
-    const bool is_backup = objects_.lease.message && objects_.lease.message->is_backup();
-    if (!log.problem || (is_backup && objects_.pointer.message && ends_with_fence(log.state)))
+    if (!log.problem || (is_backup && objects_.pointer.message && ends_with_fence(log.state) &&
+                         log_end_.next_slot() <= log.state.next_slot))
       co_return log;
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}{}",
                          objects_.pointer.message ? "" : "`checkpoint` is missing, and ",
@@ -222,7 +230,7 @@ class RecoverySearch {
                                                                     options_.max_verified_size,
                                                                     options_.listing_delay));
     const auto is_system_table = [&](TableId table) {
-      return point.state.tables.at(table).name.schema == kSystemSchemaName;
+      return point.state.tables.at(table).name == kSystemTableName;
     };
     if (std::ranges::none_of(point.losses.damaged_tables, is_system_table))
       point.id = format_loss_id(point) + (points_.empty() ? "" : "/" + format_loss_id(points_[0]));
@@ -275,20 +283,16 @@ class RecoverySearch {
   const TimePoint start_time_;
   /// Why the log may have had later commits.
   std::optional<std::string> problem_;
+  /// Of a backup.
+  proto::LogEnd log_end_;
   bool has_running_primary_ = false;
   std::vector<RecoveryPoint> points_;
 };
 
 /// Returns an empty string if the state does not have the time of its last commit.
 std::string format_commit_time(const LogState& state) {
-  const HistoryState& history = state.history;
-  absl::Time time = history.horizon_lsn == state.lsn ? history.horizon_time : absl::UnixEpoch();
-  if (!history.index->segments().empty())
-    time = absl::FromUnixMicros(history.index->segments().rbegin()->max_time());
-  if (!history.recent_commits.empty())
-    time = absl::FromUnixMicros(history.recent_commits.back()->time());
-  if (time == absl::UnixEpoch()) return "";
-  return absl::FormatTime(" of %Y-%m-%dT%H:%M:%SZ", time, absl::UTCTimeZone());
+  const std::optional<absl::Time> time = state.history.find_last_commit_time(state.lsn);
+  return time ? absl::FormatTime(" of %Y-%m-%dT%H:%M:%SZ", *time, absl::UTCTimeZone()) : "";
 }
 
 }  // namespace
@@ -322,6 +326,10 @@ std::vector<std::string> format_recovery_points(const std::vector<RecoveryPoint>
     if (point.losses.intact_history_lsn)
       line += fmt::format(" and end the history before lsn={}", *point.losses.intact_history_lsn);
     for (const TableId table : point.losses.damaged_tables) {
+      if (point.state.tables.at(table).name == kCounterTableName) {
+        line += " and lose the position of every sequence";
+        continue;
+      }
       line += fmt::format(" and {} table {}",
                           point.losses.lost_tables.contains(table) ? "drop" : "lose a part of",
                           format_table_name(point.state, table));

@@ -9,6 +9,7 @@
 #include "log/database_identity.h"
 #include "log/effects.h"
 #include "log/incarnation.h"
+#include "maintenance/accepted_losses.h"
 
 namespace fenceline {
 namespace {
@@ -57,6 +58,7 @@ class Reincarnation {
         const RecoveryPoints found,
         co_await find_recovery_points(reader_, writer_, objects, options_.recovery, start_time));
     CO_ASSIGN_OR_RETURN(RecoveryPoint point, select_point(found.points, options_.accepted_loss));
+    CO_RETURN_IF_ERROR(co_await record_accepted_losses(reader_, point));
     const VerificationReport& losses = point.losses;
     for (const TableId table : losses.lost_tables) {
       spdlog::warn("dropping table {}", format_table_name(point.state, table));
@@ -97,6 +99,8 @@ class Reincarnation {
         co_await swap_object(kLeaseKey, encode_log_object(lease), old_lease.entity_tag));
     CO_RETURN_IF_ERROR(
         co_await swap_object(kIdentityKey, encode_identity(identity), old_identity.entity_tag));
+    // Nothing reads them once `lease` is not that of a backup.
+    if (last_lease.is_backup()) std::ignore = co_await delete_log_ends();
     co_return ReincarnationReport{identity.incarnation, point.state.lsn, point.state.tables.size(),
                                   losses.unverified_count};
   }
@@ -123,6 +127,17 @@ class Reincarnation {
     if (result) co_return Status();
     co_return make_error(result.error().code, "{}; stop every server and run the command again",
                          result.error().message);
+  }
+
+  Task<Status> delete_log_ends() {
+    CO_ASSIGN_OR_RETURN(const auto listing, co_await writer_.list_objects(
+                                                std::string(kLogEndPrefix), "", make_options()));
+    std::vector<std::string> keys;
+    for (const ListedObject& listed : listing) {
+      if (parse_log_end_key(listed.key)) keys.push_back(listed.key);
+    }
+    CO_RETURN_IF_ERROR(co_await writer_.delete_objects(std::move(keys), make_options()));
+    co_return Status();
   }
 
   Task<Status> check_lease_is_idle(EntityTag entity_tag) {

@@ -92,6 +92,18 @@ Task<Result<std::vector<ListedObject>>> list_after_delay(ObjectWriter& lister, s
   co_return co_await lister.list_objects(std::move(prefix), "", options);
 }
 
+Task<Result<proto::LogEnd>> find_last_log_end(ObjectWriter& lister, TimePoint listing_time) {
+  CO_ASSIGN_OR_RETURN(const auto listing,
+                      co_await list_after_delay(lister, std::string(kLogEndPrefix), listing_time));
+  proto::LogEnd last;
+  for (const ListedObject& listed : listing) {
+    const proto::LogEnd log_end = parse_log_end_key(listed.key).value_or(last);
+    last.set_next_slot(std::max(last.next_slot(), log_end.next_slot()));
+    last.set_epoch(std::max(last.epoch(), log_end.epoch()));
+  }
+  co_return last;
+}
+
 Task<Result<IncarnationId>> read_incarnation(ObjectReader& reader) {
   const auto start_read = [&] { return load_identity(reader, nullptr); };
   CO_ASSIGN_OR_RETURN(const DatabaseIdentity identity, co_await retry_after_corruption(start_read));
@@ -115,7 +127,10 @@ Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lis
     if (log.has_running_primary) co_return log;
     co_await sleep_for(kLeasePollInterval);
   } while (Clock::now() < deadline);
-  if (is_backup(log)) co_return log;
+  if (is_backup(log)) {
+    CO_ASSIGN_OR_RETURN(const proto::LogEnd log_end, co_await find_last_log_end(lister, deadline));
+    if (log_end.next_slot() <= log.state.next_slot) co_return log;
+  }
   co_return co_await audit_stored_log(reader, &lister, log.state.incarnation);
 }
 

@@ -49,7 +49,9 @@ class Verifier {
         if (add_problem(object) == ErrorCode::kUnsupportedFormatVersion) continue;
         report.damaged_tables.insert(table);
         report.damaged_objects.emplace(object, table);
-        if (object.kind < ObjectKind::kManifest) report.lost_tables.insert(table);
+        if (object.kind < ObjectKind::kManifest ||
+            state_.tables.at(table).name == kCounterTableName)
+          report.lost_tables.insert(table);
       }
     }
     report.object_count = walk_.get_totals().object_count;
@@ -77,10 +79,12 @@ class Verifier {
     }
     const auto root_objects = roots | std::views::values | std::ranges::to<std::vector>();
     CO_ASSIGN_OR_RETURN(const auto trees, co_await walk_.check_trees(root_objects));
-    const std::set<ObjectId> current_objects = reported_objects_;
+    const std::set<ObjectId> current_objects = report.reported_objects;
     for (const auto& [lsn, tree] : std::views::zip(roots | std::views::keys, trees)) {
       for (const ObjectId& object : tree.damaged_objects) {
-        if (current_objects.contains(object)) continue;
+        has_unknown_references_ |= has_child_objects(object.kind);
+        if (current_objects.contains(object) || state_.history.lost_objects->contains(object))
+          continue;
         add_problem(object);
         report.intact_history_lsn = std::max(report.intact_history_lsn.value_or(lsn), lsn);
       }
@@ -159,7 +163,7 @@ class Verifier {
   /// Reports the missing or damaged `object` once. Returns the code of its error.
   ErrorCode add_problem(const ObjectId& object) {
     const Error& error = walk_.get_errors().at(object);
-    if (reported_objects_.insert(object).second) report.problems.push_back(error.message);
+    if (report.reported_objects.insert(object).second) report.problems.push_back(error.message);
     has_unknown_references_ |= has_child_objects(object.kind);
     return error.code;
   }
@@ -176,8 +180,7 @@ class Verifier {
     const auto start_read = [&] { return read_slot(key); };
     const Result<proto::LogSlot> slot = co_await retry_after_corruption(start_read);
     if (!slot && is_store_failure(slot.error())) co_return std::unexpected(slot.error());
-    // The fence of a reincarnation can substitute for those of earlier epochs.
-    if (slot && is_takeover(*slot) && Epoch{slot->epoch()} >= epoch) co_return Status();
+    if (slot && (is_fence(*slot, epoch) || is_late_write(*slot, epoch))) co_return Status();
     report.epochs_without_fence.insert(epoch);
     const bool exists = slot || slot.error().code != ErrorCode::kNotFound;
     report.problems.push_back(fmt::format("the log lacks {}, the fence of epoch={}{}", key, epoch,
@@ -197,7 +200,6 @@ class Verifier {
   const LogState& state_;
   const bool is_backup_;
   bool has_unknown_references_ = false;
-  std::set<ObjectId> reported_objects_;
   std::vector<Garbage> unlinked_objects_;
   absl::flat_hash_set<TransactionId> abandoned_;
 };

@@ -29,7 +29,8 @@ struct VerificationReport {
   std::set<Epoch> epochs_without_fence;
   /// The tables with a missing or damaged object.
   std::set<TableId> damaged_tables;
-  /// Those of them whose version or partition map is affected, which no statement can even drop.
+  /// Those of them that no statement can even drop: the counters of the sequences, and each table
+  /// whose version or partition map is affected.
   std::set<TableId> lost_tables;
   /// Each missing or damaged object, with its table.
   std::map<ObjectId, TableId> damaged_objects;

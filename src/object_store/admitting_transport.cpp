@@ -63,6 +63,11 @@ class AdmittingTransport final : public HttpTransport {
 
 }  // namespace
 
+Deadline extend_for_quota(const RequestOptions& options) {
+  const bool may_wait = is_background(options.request_class) && options.deadline != kNoDeadline;
+  return may_wait ? options.deadline + kMaxBackgroundWait : options.deadline;
+}
+
 std::unique_ptr<HttpTransport> create_admitting_transport(std::unique_ptr<HttpTransport> inner,
                                                           AdmissionController& controller) {
   return std::make_unique<AdmittingTransport>(std::move(inner), controller);

@@ -37,18 +37,29 @@ Checkpointer::Checkpointer(EffectQueue& queue, const ProtocolOptions& options, L
 
 void Checkpointer::read_pointer(
     std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation) {
-  read_checkpoint(effects_, log_.get_state().incarnation,
-                  [this, continuation = std::move(continuation)](const auto& current,
-                                                                 const EntityTag& entity_tag) {
-                    // A late renewal can replace the successor's lease, and so hide the takeover.
-                    if (current && Epoch{current->epoch()} > epoch_)
-                      log_.read_to_end([](const Status&) {});
-                    if (!current || current->next_slot() >= checkpoint_slot_)
-                      return continuation(current, entity_tag);
-                    effects_.stop_protocol(
-                        "the bucket was restored: `checkpoint` moved back from slot={} to slot={}",
-                        checkpoint_slot_, current->next_slot());
-                  });
+  const auto handle_pointer = [this, continuation = std::move(continuation)](
+                                  const auto& current, const EntityTag& entity_tag) {
+    if (!current) return continuation(current, entity_tag);
+    const Epoch epoch{current->epoch()};
+    // A late renewal can replace the successor's lease, and so hide the takeover.
+    if (epoch > epoch_) log_.read_to_end([](const Status&) {});
+    if (!has_claimed_checkpoint() ||
+        std::pair(epoch, current->next_slot()) >= std::pair(epoch_, checkpoint_slot_)) {
+      return continuation(current, entity_tag);
+    }
+    if (entity_tag.empty() || (epoch == epoch_ && current->next_slot() > unconfirmed_slot_)) {
+      return effects_.stop_protocol(
+          "the bucket was restored: `checkpoint` moved back from slot={} to slot={}",
+          checkpoint_slot_, current->next_slot());
+    }
+    // After a restore, no renewal succeeds. Readers meanwhile use the pointer in `lease`.
+    if (!regression_time_) regression_time_ = effects_.get_time();
+    if (pipeline_.get_expiry() <= *regression_time_ + options_.get_lease_validity())
+      return wait_for_next_round();
+    has_unconfirmed_checkpoint_ = true;
+    continuation(current, entity_tag);
+  };
+  read_checkpoint(effects_, log_.get_state().incarnation, handle_pointer);
 }
 
 void Checkpointer::wait_for_next_round() {
@@ -58,7 +69,10 @@ void Checkpointer::wait_for_next_round() {
     // A snapshot past a successor's checkpoint would be neither used nor deleted.
     if (log_.get_state().get_epoch() != epoch_) return;
     if (!has_valid_lease()) return wait_for_next_round();
-    if (is_pipeline_blocked() || is_checkpoint_due()) return start_checkpoint();
+    if ((is_pipeline_blocked() && checkpoint_slot_ < log_.get_state().next_slot) ||
+        is_checkpoint_due()) {
+      return start_checkpoint();
+    }
     // Replicas need a readable `checkpoint`, so its repair cannot wait for further commits.
     read_pointer([this](const auto& current, const EntityTag&) {
       if (log_.get_state().get_epoch() != epoch_ || !has_valid_lease())
@@ -72,7 +86,10 @@ void Checkpointer::wait_for_next_round() {
 }
 
 void Checkpointer::finalize_contested_slot() {
-  is_finalizing_ &= is_pipeline_blocked();
+  if (is_finalizing_ && !is_pipeline_blocked()) {
+    is_finalizing_ = false;
+    pipeline_.resume_appending();
+  }
   if (!has_valid_lease() || !is_pipeline_blocked()) return finalization_deadline_.reset();
   if (!std::exchange(is_finalizing_, true)) {
     // The current round can wait for minutes on requests that no commit needs.
@@ -140,14 +157,12 @@ void Checkpointer::advance_pointer(const proto::CheckpointPointer& pointer) {
   read_pointer([=, this](const auto& current, const EntityTag& entity_tag) {
     if (!current && current.error().code == ErrorCode::kCorruptData)
       return replace_damaged_pointer(pointer, entity_tag);
-    if (current && Epoch{current->epoch()} < epoch_ && current->next_slot() > fence_slot_) {
+    if (current && !has_claimed_checkpoint() && Epoch{current->epoch()} < epoch_ &&
+        current->next_slot() > fence_slot_) {
       return effects_.stop_protocol("`checkpoint` has a slot of epoch={} in place of the fence {}",
                                     current->epoch(), format_slot_key(fence_slot_));
     }
-    if (!current || current->epoch() > pointer.epoch() ||
-        current->next_slot() > pointer.next_slot()) {
-      return wait_for_next_round();
-    }
+    if (!current || is_older(pointer, *current)) return wait_for_next_round();
     write_pointer(pointer, entity_tag);
   });
 }
@@ -177,12 +192,14 @@ void Checkpointer::write_pointer(const proto::CheckpointPointer& pointer,
   if (!has_valid_lease()) return wait_for_next_round();
   const WriteEffect write{std::string(kCheckpointKey), encode_log_object(pointer),
                           make_swap_condition(entity_tag)};
+  const SlotIndex last_failed_slot = std::exchange(unconfirmed_slot_, pointer.next_slot());
   effects_.request_effect(write, [=, this](const EffectResult& result) {
     if (!result) return wait_for_next_round();
+    unconfirmed_slot_ = last_failed_slot;
+    regression_time_.reset();
     checkpoint_slot_ = pointer.next_slot();
     has_unconfirmed_checkpoint_ = false;
-    lease_.finalize_slots(checkpoint_slot_);
-    pipeline_.resume_appending();
+    lease_.record_checkpoint(pointer);
     schedule_truncation();
     truncate_log_if_due();
   });
@@ -191,7 +208,7 @@ void Checkpointer::write_pointer(const proto::CheckpointPointer& pointer,
 void Checkpointer::schedule_truncation() {
   if (pending_truncation_ || truncation_slot_ == checkpoint_slot_) return;
   // A lease that is valid after this delay was written after the checkpoint, so its `next_slot`
-  // bounds the truncation. `read_truncation_bound` relies on that.
+  // and its pointer bound the truncation. `read_truncation_bound` relies on that.
   const Duration delay =
       std::max(std::min(options_.retention, kMaxTruncationDelay), options_.get_lease_validity());
   pending_truncation_ = {checkpoint_slot_, effects_.get_time() + delay};

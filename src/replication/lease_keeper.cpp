@@ -68,6 +68,18 @@ void LeaseKeeper::finalize_slots(SlotIndex next_slot) {
   renew_if_requested();
 }
 
+void LeaseKeeper::record_checkpoint(const proto::CheckpointPointer& pointer) {
+  FENCELINE_ASSERT(pointer.next_slot() <= log_.get_state().next_slot);
+  if (pointer.epoch() != own_lease_.epoch()) return;
+  checkpoint_ = pointer;
+  renew_if_requested();
+}
+
+std::optional<absl::Time> LeaseKeeper::get_backup_time() const {
+  if (stored_lease_.backup_time() == 0) return std::nullopt;
+  return absl::FromUnixMicros(stored_lease_.backup_time());
+}
+
 void LeaseKeeper::request_renewal() {
   requested_next_slot_ = log_.get_state().next_slot;
   renew_if_requested();
@@ -78,8 +90,10 @@ void LeaseKeeper::renew_if_requested() {
 }
 
 bool LeaseKeeper::is_renewal_requested() const {
-  return get_epoch() == log_.get_state().get_epoch() &&
-         std::min(requested_next_slot_, final_next_slot_) > own_lease_.next_slot();
+  const SlotIndex next_slot = checkpoint_.next_slot() > final_next_slot_
+                                  ? checkpoint_.next_slot()
+                                  : std::min(requested_next_slot_, final_next_slot_);
+  return get_epoch() == log_.get_state().get_epoch() && next_slot > own_lease_.next_slot();
 }
 
 void LeaseKeeper::wait_for_slot(SlotIndex index, TimePoint deadline,
@@ -267,13 +281,16 @@ void LeaseKeeper::replace_lost_lease() {
     if (!is_readable) return retry_read();
     log_.read_to_end([this](const Status& status) {
       if (!status) return retry_read();
-      final_next_slot_ = log_.get_state().next_slot;
-      acquire_lease();
+      acquire_lease(log_.get_state().next_slot);
     });
   });
 }
 
-void LeaseKeeper::acquire_lease(SlotIndex) {
+void LeaseKeeper::acquire_lease(SlotIndex final_next_slot) {
+  // What an earlier term has not recorded may belong to a history that a successor discarded.
+  final_next_slot_ = final_next_slot;
+  checkpoint_ = stored_lease_.checkpoint();
+  backup_time_ = stored_lease_.backup_time();
   own_lease_.set_epoch(
       std::max(Epoch{stored_lease_.epoch()}, log_.get_state().get_epoch()).get_next().value);
   own_lease_.clear_is_log_final();
@@ -290,7 +307,11 @@ void LeaseKeeper::write_lease() {
   own_lease_.set_renewal_count(own_lease_.renewal_count() + 1);
   own_lease_.set_is_released(is_release);
   own_lease_.set_is_holder_departing(is_release && earliest_acquisition_ == TimePoint::max());
-  own_lease_.set_next_slot(std::max(stored_lease_.next_slot(), final_next_slot_));
+  own_lease_.set_next_slot(
+      std::max({stored_lease_.next_slot(), final_next_slot_, checkpoint_.next_slot()}));
+  own_lease_.clear_checkpoint();
+  if (checkpoint_.next_slot() > 0) *own_lease_.mutable_checkpoint() = checkpoint_;
+  own_lease_.set_backup_time(backup_time_);
   const WriteEffect write{std::string(kLeaseKey), encode_log_object(own_lease_),
                           make_swap_condition(*entity_tag_)};
   const TimePoint send_time = effects_.get_time();
@@ -302,6 +323,7 @@ void LeaseKeeper::write_lease() {
     }
     entity_tag_ = result->entity_tag;
     stored_lease_ = own_lease_;
+    final_next_slot_ = std::max(final_next_slot_, own_lease_.next_slot());
     unchanged_time_ = {};
     unconfirmed_write_time_.reset();
     // The deletion of a whole database can reach `identity` long after `lease`.

@@ -10,8 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A poll takes four requests, so servers without a stream send at most 150 requests/s in all.
-constexpr Duration kPollIntervalPerServer = 27ms;
+/// A poll takes five requests, so servers without a stream send at most 150 requests/s in all.
+constexpr Duration kPollIntervalPerServer = 34ms;
 /// Each slot that a poll finds postpones the next read of the log, which adds at most 500
 /// requests/s.
 constexpr Duration kSlotReadIntervalPerServer = 2ms;
@@ -116,7 +116,9 @@ void ProtocolNode::take_over(Epoch epoch) {
   is_taking_over_ = true;
   stream_verifier_.record_own_lease();
   read_with_lookahead(effects_, log_, [=, this](const Status& status) {
-    if (!status) {
+    // A read that ends after a successor's fence can include the late write that replaced it. The
+    // next slot is not contested for that successor, so this fence must not go there.
+    if (!status || (lease_->get_epoch() == epoch && effects_.get_time() >= lease_->get_expiry())) {
       // A candidate that reaches the lease but not the log must not keep the others out.
       if (effects_.get_time() >= lease_->get_acquisition_time() + kTakeoverTimeout) {
         lease_->release_lease();

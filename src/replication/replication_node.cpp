@@ -72,6 +72,15 @@ void publish_garbage_metrics(const GarbageQueue& garbage) {
   std::_Exit(kForeignHistoryExitStatus);
 }
 
+/// `lease` carries the time of the backups from each primary to the next.
+void exchange_backup_time(StreamPublisher& publisher, LeaseKeeper& lease, bool is_primary) {
+  if (const std::optional<TimePoint> time = publisher.get_backup_time(); time && is_primary)
+    return lease.record_backup_time(absl::Now() - absl::FromChrono(Clock::now() - *time));
+  publisher.set_backup_time(lease.get_backup_time().transform([](absl::Time time) {
+    return Clock::now() - std::max<Duration>(absl::ToChronoNanoseconds(absl::Now() - time), {});
+  }));
+}
+
 }  // namespace
 
 ReplicationNode::ReplicationNode(ReplicationOptions options, IncarnationId incarnation,
@@ -208,10 +217,12 @@ Task<> ReplicationNode::run_ticks() {
       if (!status) spdlog::warn("cannot read the log: {}", status.error().message);
       logged_status = status;
     }
+    if (LeaseKeeper* lease = node_->get_lease())
+      exchange_backup_time(publisher_, *lease, node_->get_term() != nullptr);
     {
       const std::scoped_lock lock(mutex_);
       replicas_ = publisher_.get_replicas();
-      backup_time_ = publisher_.get_backup_time();
+      backup_time_ = node_->get_term() != nullptr ? publisher_.get_backup_time() : std::nullopt;
     }
     co_await sleep_for(kTickInterval);
   }

@@ -81,7 +81,8 @@ void Server::apply_event(Event event) {
     environment_.checker.expect(environment_.checker.is_history_discarded(),
                                 Promise::kSingleHistory, "{} exits on an intact bucket: {}", name_,
                                 *reason);
-    if (environment_.faults.non_atomic_slot_rate + environment_.faults.non_atomic_checkpoint_rate > 0) {
+    if (environment_.faults.non_atomic_slot_rate + environment_.faults.non_atomic_checkpoint_rate >
+        0) {
       environment_.count_event("exits");
       environment_.scheduler.schedule_action(environment_.draw_fault_duration(),
                                              [this] { start_process(); });

@@ -31,7 +31,8 @@ class Simulation {
     run_clients();
     if (environment_.scenario.history_fault != HistoryFault::kReplacedSlots)
       cluster_.run_until(environment_.scenario.fault_duration, [] { return false; });
-    environment_.scenario.history_fault ? inject_history_fault(cluster_, behavior_) : check_convergence();
+    environment_.scenario.history_fault ? inject_history_fault(cluster_, behavior_)
+                                        : check_convergence();
 
     environment_.statistics["takeovers"] = checker.get_takeover_count();
     environment_.statistics["simulated_ms"] = scheduler_.get_time() / 1ms;

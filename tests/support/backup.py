@@ -78,16 +78,43 @@ class Backup:
         entries = (entry for page in pages for entry in page.get("Contents", []))
         return [entry["Key"].removeprefix(f"{self.prefix}/") for entry in entries]
 
-    def start_server(self, role):
+    def start_server(self, role, *options):
         directory = self.cluster.directory.with_name(f"{self.prefix}-{next(self.server_numbers)}")
         arguments = [f"--role={role}", "--peer-listen=127.0.0.1:0", *self.store_arguments]
-        return Server(directory, *arguments, **KEYS)
+        return Server(directory, *arguments, *options, **KEYS)
 
     @contextlib.contextmanager
-    def connect(self, role="replica"):
+    def connect(self, role="replica", *options):
         """Yields a connection to a new server on the backup."""
         password = psycopg.conninfo.conninfo_to_dict(self.cluster.primary_dsn)["password"]
-        with self.start_server(role) as server:
+        with self.start_server(role, *options) as server:
             server.wait_until_ready()
             with psycopg.connect(server.dsn, password=password, autocommit=True) as connection:
                 yield connection
+
+
+def commit_script(connection, script):
+    connection.execute(script)
+    return connection.execute("SELECT fenceline_commit_lsn()").fetchone()[0]
+
+
+def read_objects(backup, prefix=""):
+    return {
+        key: backup.s3.get_object(Bucket=backup.bucket, Key=f"{backup.prefix}/{key}")["Body"].read()
+        for key in backup.list_keys(prefix)
+    }
+
+
+def write_objects(backup, objects):
+    for key, body in objects.items():
+        backup.s3.put_object(Bucket=backup.bucket, Key=f"{backup.prefix}/{key}", Body=body)
+
+
+def copy_objects(cluster, prefix, objects):
+    copy = Backup(cluster, prefix)
+    write_objects(copy, objects)
+    return copy
+
+
+def omit_key(objects, omitted_key):
+    return {key: body for key, body in objects.items() if key != omitted_key}

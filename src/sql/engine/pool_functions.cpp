@@ -54,7 +54,8 @@ Value drain_replica(const FunctionCall& call) {
     // An earlier state can show the drain of a replica that has restarted since.
     if (state->listing_time < start_time || !state->members.contains(id)) continue;
     const auto can_take_over = [&](const auto& entry) {
-      return entry.first != id && !entry.second->member.is_draining;
+      return entry.first != id && !entry.second->member.is_draining &&
+             (entry.second->can_fill || !state->members.at(id)->can_fill);
     };
     if (std::ranges::none_of(state->members, can_take_over)) {
       // The pool state lags behind the list of connected replicas.

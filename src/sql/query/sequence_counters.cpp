@@ -79,8 +79,8 @@ Task<Result<SequencePosition>> read_counter(const StatementContext& context,
     const Interruption* interruption = context.interruption.get();
     CO_ASSIGN_OR_RETURN(const auto table,
                         co_await context.catalog->load_table(*entry, interruption));
-    CO_ASSIGN_OR_RETURN(
-        counter, co_await find_counter(context.catalog->make_reader(interruption), table, sequence));
+    CO_ASSIGN_OR_RETURN(counter, co_await find_counter(context.catalog->make_reader(interruption),
+                                                       table, sequence));
   }
   if (!counter.row_id) CO_RETURN_IF_ERROR(check_initial_position(*context.catalog, sequence));
   co_return counter.position;

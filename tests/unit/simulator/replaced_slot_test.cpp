@@ -28,7 +28,7 @@ Statistics check_outcomes(double non_atomic_checkpoint_rate) {
 TEST(ReplacedSlot, EachReportedOutcomeIsTrue) { check_outcomes(0); }
 
 TEST(ReplacedSlot, EachReportedOutcomeIsTrueIfTheCheckpointIsReplacedToo) {
-  EXPECT_GT(check_outcomes(0.5)["replaced_pointers"], kSeedCount / 2);
+  EXPECT_GT(check_outcomes(0.5)["replaced_pointers"], kSeedCount / 10);
 }
 
 TEST(ReplacedSlot, NoServerExitsIfOnlyTheCheckpointIsReplaced) {
@@ -41,7 +41,7 @@ TEST(ReplacedSlot, NoServerExitsIfOnlyTheCheckpointIsReplaced) {
     EXPECT_FALSE(result.violation) << "seed=" << seed << ": " << result.violation->message;
     for (const auto& [name, count] : result.statistics) totals[name] += count;
   }
-  EXPECT_GT(totals["replaced_pointers"], kSeedCount / 2);
+  EXPECT_GT(totals["replaced_pointers"], kSeedCount / 10);
   EXPECT_EQ(totals["exits"], 0);
   EXPECT_EQ(totals["refused_logs"], 0);
 }

@@ -43,6 +43,13 @@ Value get_replayed_lsn(Call call) {
   return call.context.settings->is_hot_standby ? get_current_lsn(call) : Value();
 }
 
+Value get_replay_time(Call call) {
+  const std::shared_ptr<const HistoryState> history = call.context.catalog->get_history();
+  const std::optional<absl::Time> time =
+      history->find_last_commit_time(call.context.get_newest_snapshot().get_lsn());
+  return call.context.settings->is_hot_standby ? make_timestamp_value(time) : Value();
+}
+
 }  // namespace
 
 std::vector<SystemView> declare_replication_views() {
@@ -70,8 +77,7 @@ std::vector<SessionFunction> declare_replication_functions() {
   return {{"pg_current_wal_lsn() pg_lsn", get_current_lsn},
           {"pg_last_wal_receive_lsn() pg_lsn", get_replayed_lsn},
           {"pg_last_wal_replay_lsn() pg_lsn", get_replayed_lsn},
-          // A snapshot does not record the time of its last commit.
-          {"pg_last_xact_replay_timestamp() timestamptz", [](Call) { return Value(); }}};
+          {"pg_last_xact_replay_timestamp() timestamptz", get_replay_time}};
 }
 
 }  // namespace fenceline

@@ -27,7 +27,7 @@ constexpr std::uint64_t kMinByteCount = 32 << 20;
 /// Returns the aggregate that merges results of `name` into one of the same type, or nothing.
 std::optional<std::string> find_merging_function(const std::string& name) {
   constexpr auto kSelfMerging = std::to_array<std::string_view>(
-      {"sum", "min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor", "pg_numeric_sum",
+      {"sum", "min", "max", "first", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor", "pg_numeric_sum",
        "pg_numeric_min", "pg_numeric_max", "pg_interval_sum", "pg_interval_min", "pg_interval_max",
        "pg_float4_sum", "pg_float8_sum"});
   if (name == "count" || name == "count_star") return "pg_count_sum";
@@ -36,11 +36,44 @@ std::optional<std::string> find_merging_function(const std::string& name) {
   return std::nullopt;
 }
 
+/// Replaces each `value` in `expression` by `input`. Returns false if another column remains.
+bool replace_value(ExpressionPointer& expression, const duckdb::Expression& value,
+                   const duckdb::Expression& input) {
+  if (expression->Equals(value)) {
+    expression = input.Copy();
+    return true;
+  }
+  bool is_replaced = expression->GetExpressionClass() != duckdb::ExpressionClass::BOUND_REF &&
+                     expression->GetExpressionClass() != duckdb::ExpressionClass::BOUND_COLUMN_REF;
+  duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPointer& child) {
+    is_replaced &= replace_value(child, value, input);
+  });
+  return is_replaced;
+}
+
+/// `call` selects a value by a sort key. It merges its own results if that key depends only on the
+/// value.
+ExpressionPointer make_merging_selection(const BoundAggregateExpression& call,
+                                         const duckdb::Expression& input) {
+  if (call.children.size() != 2 || call.children[0]->return_type != call.return_type) return nullptr;
+  ExpressionPointer merge = call.Copy();
+  auto& aggregate = merge->Cast<BoundAggregateExpression>();
+  aggregate.filter.reset();
+  for (ExpressionPointer& child : aggregate.children) {
+    if (!replace_value(child, *call.children[0], input)) return nullptr;
+  }
+  return merge;
+}
+
 /// Returns a call that merges the results of `call`, which `input` reads, or null.
 ExpressionPointer make_merging_call(const BoundAggregateExpression& call, ExpressionPointer input,
                                     duckdb::ClientContext& context) {
+  if (call.IsDistinct() || call.order_bys) return nullptr;
+  if (call.function.name == "arg_min" || call.function.name == "arg_max")
+    return make_merging_selection(call, *input);
   const std::optional<std::string> name = find_merging_function(call.function.name);
-  if (!name || call.IsDistinct() || call.order_bys || call.children.size() > 1) return nullptr;
+  // A block in which no row passes the filter of `first` would contribute NULL.
+  if (!name || call.children.size() > 1 || (name == "first" && call.filter)) return nullptr;
   auto& entry =
       duckdb::Catalog::GetSystemCatalog(context).GetEntry<duckdb::AggregateFunctionCatalogEntry>(
           context, DEFAULT_SCHEMA, *name);

@@ -1,0 +1,143 @@
+"""A backup that exits with 0 can be promoted, and a damaged one is reported and repaired."""
+
+import re
+
+import pytest
+from faults.fault_steps import wait_for_fault
+from support.backup import Backup, commit_script, copy_objects, omit_key, parse_report, read_objects
+from support.server import fetch_metrics
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.emulator
+
+TIMEOUT_S = 120
+
+
+def run_passes(cluster, backup):
+    """Copies a table, and then each of two rows. Returns the last LSN."""
+    with cluster.connect() as writer:
+        for script in ["CREATE TABLE notes (id integer)", *2 * ["INSERT INTO notes VALUES (1)"]]:
+            lsn = commit_script(writer, script)
+            assert parse_report(backup.run_backup())["lsn"] == lsn
+    return lsn
+
+
+def take_over(cluster):
+    cluster.send_signal("candidate-1")
+    wait_until(lambda: cluster.wait_for_primary() == "candidate-2")
+
+
+def test_each_lost_slot_is_reported(start_cluster):
+    cluster = start_cluster(replicas=0, standbys=1)
+    backup = Backup(cluster)
+    run_passes(cluster, backup)
+    take_over(cluster)
+    with cluster.connect("candidate-2") as writer:
+        lsn = commit_script(writer, "INSERT INTO notes VALUES (1)")
+    parse_report(backup.run_backup())
+    objects = read_objects(backup)
+    slot_keys = backup.list_keys("log/")[1:]
+    assert len(slot_keys) >= 7
+    for index, key in enumerate(slot_keys):
+        copy = copy_objects(cluster, f"copy{index}", omit_key(objects, key))
+        for command in ("verify", "reincarnate"):
+            result = copy.run_offline_command(command)
+            assert result.returncode == 1, (command, key)
+            assert f"lacks {key}" in result.stdout + result.stderr
+    option = re.findall(r"--accept-loss-at-lsn=\S+", result.stderr)[-1]
+    assert parse_report(copy.run_offline_command("reincarnate", option))["lsn"] <= lsn
+    assert parse_report(backup.run_offline_command("reincarnate"))["lsn"] == lsn
+    assert backup.list_keys("ends/") == []
+
+
+def test_slots_of_a_later_primary_are_not_replayed_on_a_restored_backup(start_cluster):
+    cluster = start_cluster(replicas=0, standbys=1)
+    backup = Backup(cluster)
+    run_passes(cluster, backup)
+    take_over(cluster)
+    with cluster.connect("candidate-2") as writer:
+        writer.execute("DROP TABLE notes")
+    remaining_slots = read_objects(Backup(cluster, "database"), "log/")
+    restored = copy_objects(cluster, "restored", remaining_slots | read_objects(backup))
+    result = restored.run_offline_command("reincarnate")
+    assert result.returncode == 1
+    assert "later slots are of a primary after epoch=1" in result.stderr
+
+
+def test_next_run_repairs_each_lost_or_damaged_object_of_the_log(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    lsn = run_passes(cluster, backup)
+    objects = read_objects(backup)
+    fence_key, slot_key, *_ = backup.list_keys("log/")
+    for index, key in enumerate(["checkpoint", *backup.list_keys("snapshots/"), fence_key, slot_key]):
+        for name, damaged in [("lost", omit_key(objects, key)), ("damaged", objects | {key: b"x"})]:
+            copy = copy_objects(cluster, f"{name}{index}", damaged)
+            assert parse_report(copy.run_backup())["copied_objects"] == 0, (name, key)
+            assert parse_report(copy.run_offline_command("verify"))["lsn"] == lsn, (name, key)
+
+
+def test_target_with_objects_of_another_database_is_refused(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    run_passes(cluster, backup)
+    objects = read_objects(backup, "objects/")
+    remainder = copy_objects(cluster, "remainder", objects)
+    for _ in range(2):
+        result = remainder.run_backup()
+        assert result.returncode == 1
+        assert "give --to an empty prefix" in result.stderr
+    assert read_objects(remainder) == objects
+
+
+def test_run_continues_after_another_has_overtaken_it(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    run_passes(cluster, backup)
+    hold = cluster.store.add_fault("hold_before", method="GET", key="backup/checkpoint", count=1)
+    with backup.start_backup() as process, cluster.connect() as writer:
+        wait_for_fault(cluster.store, hold)
+        writer.execute("INSERT INTO notes VALUES (1)")
+        parse_report(backup.run_backup())
+        cluster.store.remove_fault(hold)
+        assert process.wait(TIMEOUT_S) == 0
+
+
+def test_following_backup_without_a_complete_pass_fails_at_the_signal(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    run_passes(cluster, backup)
+    with cluster.connect() as writer:
+        writer.execute("INSERT INTO notes VALUES (1)")
+    cluster.store.add_fault("error", status=403, method="PUT", key="backup/objects/*")
+    with backup.start_backup("--follow") as process:
+        wait_until(lambda: "cannot advance" in (cluster.directory / "backup.log").read_text())
+        process.terminate()
+        assert process.wait(TIMEOUT_S) == 1
+
+
+def test_following_backup_retries_a_denial_in_its_first_pass(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    with cluster.connect() as writer:
+        writer.execute("CREATE TABLE notes AS SELECT 1 AS id")
+    cluster.store.add_fault("error", status=403, method="PUT", key="backup/*.parquet", count=3)
+    with backup.start_backup("--follow") as process:
+        wait_until(lambda: process.poll() is not None or backup.list_keys("identity"))
+        assert process.poll() is None
+
+
+def test_lag_of_a_stopped_backup_outlasts_a_takeover(start_cluster):
+    cluster = start_cluster(replicas=0, standbys=1)
+    backup = Backup(cluster)
+
+    def fetch_lag(name):
+        return fetch_metrics(cluster.http_urls[name]).get("fenceline_backup_lag_seconds", 0)
+
+    run_passes(cluster, backup)
+    wait_until(lambda: fetch_lag("candidate-1") > 2)
+    with cluster.connect() as writer:
+        writer.execute("INSERT INTO notes VALUES (1)")
+    assert fetch_lag("candidate-2") == 0
+    take_over(cluster)
+    assert wait_until(lambda: fetch_lag("candidate-2")) > 2
