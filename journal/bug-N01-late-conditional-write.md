@@ -47,8 +47,8 @@ successor's fence lands in its *next* slot.
 
 **What remains.** If the store replaces both `lease` and a slot in one takeover, every trace of the successor can be
 gone or still in flight when the old primary reads. No read can then detect it. Agreement without any atomic write
-needs a key for each writer and a fixed set of candidates, as in Disk Paxos. The fault for `lease` was removed from the
-simulator, since no invariant holds under it.
+needs a key for each writer and a fixed set of candidates, as in Disk Paxos. The simulator and `models/replacement.pml` have
+that fault as an expected failure. [F701](bug-F701-late-checkpoint-revives-commit.md) adds late writes of `checkpoint`.
 
 **Cost.** After a takeover from an expired lease, the first slot waits for two writes and a read. A switchover does not
 wait. A primary that cannot write snapshots commits nothing after such a takeover.
