@@ -15,7 +15,8 @@ Task<Result<SharedBytes>> SharedReads::join_read(Extent extent, RequestOptions o
   const AsyncValue<Result<SharedBytes>> shared_result = entry->second;
   lock.unlock();
   if (is_first) spawn_task(executor, run_read(key, start_read()));
-  std::optional<Result<SharedBytes>> bytes = co_await shared_result.wait_until(extend_for_quota(options));
+  std::optional<Result<SharedBytes>> bytes =
+      co_await shared_result.wait_until(extend_for_quota(options));
   if (bytes) co_return *std::move(bytes);
   co_return make_error(ErrorCode::kTimeout, "the deadline expired while reading {}",
                        format_object_key(extent.object));

@@ -62,7 +62,8 @@ Task<Result<SharedBytes>> StoreReads::read_coalesced(ObjectId object, ByteRange 
     Task<Result<SharedBytes>> read = read_range(object, batch->range, options, table);
     batch->bytes.set(co_await await_without_exceptions(std::move(read)));
   }
-  std::optional<Result<SharedBytes>> bytes = co_await batch->bytes.wait_until(extend_for_quota(options));
+  std::optional<Result<SharedBytes>> bytes =
+      co_await batch->bytes.wait_until(extend_for_quota(options));
   if (!bytes) {
     co_return make_error(ErrorCode::kTimeout, "the deadline expired while reading {}",
                          format_object_key(object));

@@ -12,9 +12,9 @@ ROWS = """SELECT n AS id,
 
 
 @pytest.mark.uninstrumented("aggregates 260,000 rows many times")
-def test_report_is_aggregated_by_block(start_cluster, reference):
+def test_report_is_aggregated_by_block(start_cluster, postgres):
     cluster = start_cluster()
-    with cluster.connect() as writer:
+    with cluster.connect() as writer, postgres.connect() as reference:
         for connection, schema in [(writer, "public"), (reference, "pg_temp")]:
             connection.execute(TYPE_DEFINITION.format(schema))
             connection.execute(f"CREATE TABLE {schema}.reports AS {ROWS.format(schema)}")
@@ -22,8 +22,8 @@ def test_report_is_aggregated_by_block(start_cluster, reference):
             f"SELECT {column}, count(*), sum(id) FROM reports GROUP BY 1"
             for column in ("state", "currency", "address", "term")
         ] + [
-            f"""SELECT id % 2, min({column}), max({column}), min({column}) FILTER (WHERE id > 150000)
-            FROM reports GROUP BY 1"""
+            f"""SELECT id % 2, min({column}), max({column}),
+            min({column}) FILTER (WHERE id > 150000) FROM reports GROUP BY 1"""
             for column in ("state", "currency", "address")
         ]
         with cluster.connect_after(writer) as reader:

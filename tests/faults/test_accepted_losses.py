@@ -54,7 +54,9 @@ def test_sequences_refuse_values_after_the_loss_of_their_counters(start_cluster)
         writer.execute("SELECT nextval('receipts')")
         writer.execute("INSERT INTO invoices DEFAULT VALUES")
     objects = copy_database(cluster)
-    database = copy_objects(cluster, "copy", omit_key(objects, list_blocks(objects, "counter_id")[-1]))
+    database = copy_objects(
+        cluster, "copy", omit_key(objects, list_blocks(objects, "counter_id")[-1])
+    )
     assert "lose the position of every sequence" in accept_newest_point(database)
     with database.connect("candidate", HISTORY) as connection:
         assert connection.execute("TABLE invoices").fetchall() == [(1,)]
@@ -109,16 +111,17 @@ def test_lost_merged_segment_is_replaced(start_cluster):
     cluster = start_cluster(*options, replicas=0)
     with cluster.connect() as writer:
         writer.execute("CREATE TABLE customers (id integer)")
-        writer.execute("CREATE TABLE lines (month int, id int, reference text) PARTITION BY LIST (month)")
+        writer.execute(
+            "CREATE TABLE lines (month int, id int, reference text) PARTITION BY LIST (month)"
+        )
         for month in range(12):
             writer.execute(f"ALTER TABLE lines ADD PARTITION p{month} FOR VALUES IN ({month})")
         writer.execute("CREATE INDEX ON lines (reference)")
         writer.execute(
             "INSERT INTO lines SELECT id % 12, id, md5(id::text) FROM generate_series(1, 120000) id"
         )
-    objects = wait_until(
-        lambda: any(key.endswith(".summary") for key in (copied := copy_database(cluster))) and copied
-    )
+    wait_until(lambda: any(key.endswith(".summary") for key in copy_database(cluster)))
+    objects = copy_database(cluster)
     lost_key = max(key for key in objects if key.endswith(".summary"))
     database = copy_objects(cluster, "copy", omit_key(objects, lost_key))
     accept_newest_point(database)

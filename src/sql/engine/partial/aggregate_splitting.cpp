@@ -27,9 +27,9 @@ constexpr std::uint64_t kMinByteCount = 32 << 20;
 /// Returns the aggregate that merges results of `name` into one of the same type, or nothing.
 std::optional<std::string> find_merging_function(const std::string& name) {
   constexpr auto kSelfMerging = std::to_array<std::string_view>(
-      {"sum", "min", "max", "first", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor", "pg_numeric_sum",
-       "pg_numeric_min", "pg_numeric_max", "pg_interval_sum", "pg_interval_min", "pg_interval_max",
-       "pg_float4_sum", "pg_float8_sum"});
+      {"sum", "min", "max", "first", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor",
+       "pg_numeric_sum", "pg_numeric_min", "pg_numeric_max", "pg_interval_sum", "pg_interval_min",
+       "pg_interval_max", "pg_float4_sum", "pg_float8_sum"});
   if (name == "count" || name == "count_star") return "pg_count_sum";
   if (name == "sum_no_overflow") return "sum";
   if (std::ranges::contains(kSelfMerging, name)) return name;
@@ -55,7 +55,8 @@ bool replace_value(ExpressionPointer& expression, const duckdb::Expression& valu
 /// value.
 ExpressionPointer make_merging_selection(const BoundAggregateExpression& call,
                                          const duckdb::Expression& input) {
-  if (call.children.size() != 2 || call.children[0]->return_type != call.return_type) return nullptr;
+  if (call.children.size() != 2 || call.children[0]->return_type != call.return_type)
+    return nullptr;
   ExpressionPointer merge = call.Copy();
   auto& aggregate = merge->Cast<BoundAggregateExpression>();
   aggregate.filter.reset();
