@@ -47,12 +47,13 @@ void Checkpointer::read_pointer(
         std::pair(epoch, current->next_slot()) >= std::pair(epoch_, checkpoint_slot_)) {
       return continuation(current, entity_tag);
     }
-    if (entity_tag.empty() || (epoch == epoch_ && current->next_slot() > unconfirmed_slot_)) {
+    if (entity_tag.empty()) {
       return effects_.stop_protocol(
           "the bucket was restored: `checkpoint` moved back from slot={} to slot={}",
           checkpoint_slot_, current->next_slot());
     }
-    // After a restore, no renewal succeeds. Readers meanwhile use the pointer in `lease`.
+    // Even a write that has succeeded can have an earlier attempt in flight, so only a renewal
+    // excludes a restore. Readers meanwhile use the pointer in `lease`.
     if (!regression_time_) regression_time_ = effects_.get_time();
     if (pipeline_.get_expiry() <= *regression_time_ + options_.get_lease_validity())
       return wait_for_next_round();
@@ -192,10 +193,8 @@ void Checkpointer::write_pointer(const proto::CheckpointPointer& pointer,
   if (!has_valid_lease()) return wait_for_next_round();
   const WriteEffect write{std::string(kCheckpointKey), encode_log_object(pointer),
                           make_swap_condition(entity_tag)};
-  const SlotIndex last_failed_slot = std::exchange(unconfirmed_slot_, pointer.next_slot());
   effects_.request_effect(write, [=, this](const EffectResult& result) {
     if (!result) return wait_for_next_round();
-    unconfirmed_slot_ = last_failed_slot;
     regression_time_.reset();
     checkpoint_slot_ = pointer.next_slot();
     has_unconfirmed_checkpoint_ = false;

@@ -30,8 +30,8 @@ class Checkpointer {
 
   /// Without a valid lease the bucket may have been restored, so nothing is written or deleted.
   bool has_valid_lease() const { return effects_.get_time() < pipeline_.get_expiry(); }
-  /// Reads `checkpoint`. If it is behind the last one that this term wrote, stops the protocol, or
-  /// ends the round until it is certain that a late write is the cause, and no restore.
+  /// Reads `checkpoint`, and stops the protocol if it was deleted. If it is behind the last one
+  /// that this term wrote, ends the round until it is certain that the bucket was not restored.
   void read_pointer(
       std::function<void(const Result<proto::CheckpointPointer>&, const EntityTag&)> continuation);
   void wait_for_next_round();
@@ -62,8 +62,6 @@ class Checkpointer {
   Epoch epoch_;
   SlotIndex fence_slot_;
   SlotIndex checkpoint_slot_ = 0;
-  /// Of the last pointer whose write has not succeeded. Up to it, a pointer can still land.
-  SlotIndex unconfirmed_slot_ = 0;
   /// When `checkpoint` was first found behind `checkpoint_slot_`, if it still is.
   std::optional<TimePoint> regression_time_;
   /// From the start of a checkpoint, or the loss of its snapshot, until the store confirms the

@@ -1,9 +1,7 @@
 """What a recovery point gives up, and how the database continues without it."""
 
-import io
 import re
 
-import pyarrow.parquet
 import pytest
 from support.backup import Backup, commit_script, copy_objects, omit_key, parse_report, read_objects
 from support.statements import expect_error
@@ -25,7 +23,7 @@ def list_blocks(objects, column_name):
         key
         for key, body in objects.items()
         if key.endswith(".parquet")
-        and column_name in pyarrow.parquet.read_schema(io.BytesIO(body)).names
+        and column_name.encode() in body
     )
 
 

@@ -6,14 +6,16 @@ from support.statements import expect_error
 from support.waiting import wait_until
 
 
-@pytest.mark.parametrize("option", ["--disk-cache=0", "--warm-cache=false"])
-def test_drain_is_refused_unless_another_replica_can_fill(start_deployment, option):
-    deployment = start_deployment(LONG_LEASE, candidates=1, replicas=1)
+@pytest.mark.parametrize("options", [["--disk-cache=0"], ["--disk-cache=32MiB", "--warm-cache=false"]])
+def test_drain_is_refused_unless_another_replica_can_fill(start_deployment, options):
+    deployment = start_deployment(LONG_LEASE, "--disk-cache=32MiB", candidates=1, replicas=1)
     with deployment.connect() as primary:
         primary.execute("CREATE TABLE lines AS SELECT generate_series(1, 50000) AS id")
         query = "SELECT min(cached_fraction) = 1 FROM fenceline.cache"
         wait_until(lambda: primary.execute(query).fetchone()[0])
-        deployment.add_server("replica").restart(option)
+        replica = deployment.add_server("replica")
+        replica.command.remove("--disk-cache=32MiB")
+        replica.restart(*options)
         wait_until(lambda: deployment.count_followers() == 2)
         with expect_error("55000"):
             primary.execute("SELECT fenceline_drain_replica('replica-1')")

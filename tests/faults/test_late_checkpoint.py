@@ -1,6 +1,5 @@
 """Scenario 27 with a late write of `checkpoint`, and the commands after a replaced fence."""
 
-import psycopg
 import pytest
 from faults.deployment import KEY_PREFIX
 from faults.fault_steps import (
@@ -78,7 +77,11 @@ class LateCommit:
 def test_outcomes_stay_true_after_a_late_slot_and_a_late_checkpoint(start_deployment, acknowledged):
     deployment = start_deployment(replicas=0)
     commit = LateCommit(deployment)
-    assert isinstance(commit.error, psycopg.errors.SerializationFailure)
+    assert commit.error.sqlstate in ("40001", "08007")
+    # The commit is discarded once a renewal names the successor's checkpoint.
+    wait_until(lambda: read_object(deployment, CHECKPOINT_KEY) != commit.old_pointer)
+    renewals = add_request_counter(deployment.store, method="PUT", key="*/lease")
+    wait_for_fault(deployment.store, renewals, "matched", 3)
     for amount in acknowledged:
         insert_payment(deployment, amount)
     commit.successor.kill()

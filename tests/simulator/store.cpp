@@ -17,6 +17,13 @@ EntityTag compute_entity_tag(const SharedBytes& bytes) {
   return fmt::format("{:x}", compute_checksum(bytes.get_view()).value >> 4);
 }
 
+bool is_renewal(const Bucket& bucket, const WriteEffect& write) {
+  const auto stored = bucket.find(kLeaseKey);
+  return write.key == kLeaseKey && stored != bucket.end() &&
+         decode_log_object<proto::Lease>(stored->second.bytes).value().epoch() ==
+             decode_log_object<proto::Lease>(write.bytes).value().epoch();
+}
+
 }  // namespace
 
 std::string_view get_key(const Effect& effect) {
@@ -85,7 +92,8 @@ bool Store::draw_non_atomic_write(const WriteEffect& write) {
   const Faults& faults = environment_.faults;
   double rate = write.key.starts_with(kSlotPrefix) ? faults.non_atomic_slot_rate : 0;
   if (write.key == kCheckpointKey) rate = faults.non_atomic_checkpoint_rate;
-  if (write.key == kLeaseKey) rate = faults.non_atomic_lease_rate;
+  if (faults.non_atomic_lease_rate > 0 && is_renewal(environment_.bucket, write))
+    rate = faults.non_atomic_lease_rate;
   return rate > 0 && environment_.scheduler.draw_chance(rate);
 }
 

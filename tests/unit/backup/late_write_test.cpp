@@ -6,6 +6,7 @@
 #include "backup/backup_log.h"
 #include "common/concurrency.h"
 #include "maintenance/verification.h"
+#include "simulator/server.h"
 #include "simulator/simulation.h"
 #include "support/memory_object_store.h"
 
@@ -51,8 +52,9 @@ class CommandRunner final : public ServerBehavior {
     ASSERT_TRUE(log) << log.error().message;
     // A second takeover during the checkpoint of the first can fork the log after the part that
     // `lease` records.
-    if (!log->problem)
+    if (!log->problem) {
       EXPECT_THAT(run_to_completion(verify_log(source)).value(), testing::IsEmpty());
+    }
     const LogState recorded =
         run_to_completion(
             fetch_log(source, decode_log_object<proto::Lease>(lease).value(), nullptr, 0))

@@ -46,17 +46,21 @@ TEST(ReplacedSlot, NoServerExitsIfOnlyTheCheckpointIsReplaced) {
   EXPECT_EQ(totals["refused_logs"], 0);
 }
 
-/// The open bug N01, as a strict expected failure: see journal/bug-N01-late-conditional-write.md.
-TEST(ReplacedSlot, ExpectedFailureAnOutcomeIsWrongIfTheLeaseIsReplacedToo) {
+void exit_at_wrong_outcome_with_late_leases() {
   for (std::uint64_t seed = 1; seed <= 10 * kSeedCount; ++seed) {
     Scenario scenario = generate_replacement_scenario(seed);
     scenario.faults.non_atomic_lease_rate = 0.05;
     if (const auto violation = run_simulation(scenario, seed).violation) {
-      fmt::println("seed={}: {}", seed, violation->message);
-      return;
+      fmt::println(stderr, "seed={}: {}", seed, violation->message);
+      std::_Exit(EXIT_FAILURE);
     }
   }
-  FAIL() << "no seed violates a promise; if N01 is fixed, make this an ordinary test";
+}
+
+/// The open bug N01, as a strict expected failure: see journal/bug-N01-late-conditional-write.md.
+/// Two primaries can also use one epoch then, which fails an assertion of the simulator.
+TEST(ReplacedSlot, ExpectedFailureAnOutcomeIsWrongIfTheLeaseIsReplacedToo) {
+  EXPECT_DEATH(exit_at_wrong_outcome_with_late_leases(), "is lost|reported as failed");
 }
 
 }  // namespace

@@ -36,71 +36,89 @@ std::optional<std::string> find_merging_function(const std::string& name) {
   return std::nullopt;
 }
 
-/// Replaces each `value` in `expression` by `input`. Returns false if another column remains.
-bool replace_value(ExpressionPointer& expression, const duckdb::Expression& value,
-                   const duckdb::Expression& input) {
-  if (expression->Equals(value)) {
-    expression = input.Copy();
-    return true;
-  }
-  bool is_replaced = expression->GetExpressionClass() != duckdb::ExpressionClass::BOUND_REF &&
-                     expression->GetExpressionClass() != duckdb::ExpressionClass::BOUND_COLUMN_REF;
-  duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPointer& child) {
-    is_replaced &= replace_value(child, value, input);
-  });
-  return is_replaced;
+using Calls = duckdb::vector<ExpressionPointer>;
+/// Returns a reference to the result of the aggregate at an index.
+using ResultReader = std::function<ExpressionPointer(std::size_t)>;
+
+/// Whether `call` selects a value by its sort key, which is NULL exactly if the value is.
+bool is_keyed_extremum(const ExpressionPointer& call) {
+  const std::string& name = call->Cast<BoundAggregateExpression>().function.name;
+  return name == "arg_min" || name == "arg_max";
 }
 
-/// `call` selects a value by a sort key. It merges its own results if that key depends only on the
-/// value.
-ExpressionPointer make_merging_selection(const BoundAggregateExpression& call,
-                                         const duckdb::Expression& input) {
-  if (call.children.size() != 2 || call.children[0]->return_type != call.return_type)
-    return nullptr;
-  ExpressionPointer merge = call.Copy();
-  auto& aggregate = merge->Cast<BoundAggregateExpression>();
-  aggregate.filter.reset();
-  for (ExpressionPointer& child : aggregate.children) {
-    if (!replace_value(child, *call.children[0], input)) return nullptr;
-  }
-  return merge;
-}
-
-/// Returns a call that merges the results of `call`, which `input` reads, or null.
-ExpressionPointer make_merging_call(const BoundAggregateExpression& call, ExpressionPointer input,
-                                    duckdb::ClientContext& context) {
-  if (call.IsDistinct() || call.order_bys) return nullptr;
-  if (call.function.name == "arg_min" || call.function.name == "arg_max")
-    return make_merging_selection(call, *input);
-  const std::optional<std::string> name = find_merging_function(call.function.name);
-  // A block in which no row passes the filter of `first` would contribute NULL.
-  if (!name || call.children.size() > 1 || (name == "first" && call.filter)) return nullptr;
+duckdb::unique_ptr<BoundAggregateExpression> bind_aggregate(const std::string& name,
+                                                            ExpressionPointer input,
+                                                            duckdb::ClientContext& context) {
   auto& entry =
       duckdb::Catalog::GetSystemCatalog(context).GetEntry<duckdb::AggregateFunctionCatalogEntry>(
-          context, DEFAULT_SCHEMA, *name);
+          context, DEFAULT_SCHEMA, name);
+  const auto function = entry.functions.GetFunctionByArguments(context, {input->return_type});
   duckdb::vector<ExpressionPointer> arguments;
   arguments.push_back(std::move(input));
-  ExpressionPointer merge = duckdb::FunctionBinder(context).BindAggregateFunction(
-      entry.functions.GetFunctionByArguments(context, {call.return_type}), std::move(arguments));
-  if (merge->return_type != call.return_type) return nullptr;
-  return merge;
+  return duckdb::FunctionBinder(context).BindAggregateFunction(function, std::move(arguments));
+}
+
+/// Returns copies of `calls`, followed by the key of each keyed extremum, which its merge needs.
+Calls make_partial_calls(const Calls& calls, duckdb::ClientContext& context) {
+  Calls partial_calls;
+  for (const ExpressionPointer& call : calls) partial_calls.push_back(call->Copy());
+  for (const ExpressionPointer& expression : calls) {
+    if (!is_keyed_extremum(expression)) continue;
+    const auto& call = expression->Cast<BoundAggregateExpression>();
+    auto key = bind_aggregate(call.function.name == "arg_min" ? "min" : "max",
+                              call.children.at(1)->Copy(), context);
+    if (call.filter) key->filter = call.filter->Copy();
+    partial_calls.push_back(std::move(key));
+  }
+  return partial_calls;
+}
+
+/// Returns a call that merges the results of each of `calls`, a result of `make_partial_calls`, or
+/// nothing if one cannot be merged.
+std::optional<Calls> make_merging_calls(const auto& calls, const ResultReader& read_result,
+                                        duckdb::ClientContext& context) {
+  Calls merges;
+  auto key_index =
+      calls.size() - static_cast<std::size_t>(std::ranges::count_if(calls, is_keyed_extremum));
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    const auto& call = calls[index]->template Cast<BoundAggregateExpression>();
+    if (call.IsDistinct() || call.order_bys) return std::nullopt;
+    if (is_keyed_extremum(calls[index])) {
+      auto& merge = merges.emplace_back(call.Copy())->template Cast<BoundAggregateExpression>();
+      merge.filter.reset();
+      merge.children.clear();
+      merge.children.push_back(read_result(index));
+      merge.children.push_back(read_result(key_index++));
+      if (merge.children[0]->return_type != call.children[0]->return_type ||
+          merge.children[1]->return_type != call.children[1]->return_type) {
+        return std::nullopt;
+      }
+      continue;
+    }
+    const std::optional<std::string> name = find_merging_function(call.function.name);
+    // A block in which no row passes the filter of `first` would contribute NULL.
+    if (!name || call.children.size() > 1 || (name == "first" && call.filter)) return std::nullopt;
+    merges.push_back(bind_aggregate(*name, read_result(index), context));
+    if (merges.back()->return_type != call.return_type) return std::nullopt;
+  }
+  return merges;
 }
 
 /// Returns nothing if an aggregate of `plan` cannot be merged.
 std::optional<PartialPlan> make_merging_plan(const PartialPlan& plan,
                                              duckdb::ClientContext& context) {
   PartialPlan merging;
-  duckdb::idx_t column_count = 0;
-  const auto read_next_column = [&](const ExpressionPointer& expression) {
-    return duckdb::make_uniq<duckdb::BoundReferenceExpression>(expression->return_type,
-                                                               column_count++);
-  };
-  for (const ExpressionPointer& key : plan.groups) merging.groups.push_back(read_next_column(key));
-  for (const ExpressionPointer& call : plan.aggregates) {
-    merging.aggregates.push_back(
-        make_merging_call(call->Cast<BoundAggregateExpression>(), read_next_column(call), context));
-    if (!merging.aggregates.back()) return std::nullopt;
+  for (const ExpressionPointer& key : plan.groups) {
+    merging.groups.push_back(duckdb::make_uniq<duckdb::BoundReferenceExpression>(
+        key->return_type, merging.groups.size()));
   }
+  const auto read_result = [&](std::size_t index) {
+    return duckdb::make_uniq<duckdb::BoundReferenceExpression>(plan.aggregates[index]->return_type,
+                                                               plan.groups.size() + index);
+  };
+  std::optional<Calls> merges = make_merging_calls(plan.aggregates, read_result, context);
+  if (!merges) return std::nullopt;
+  std::ranges::move(*merges, std::back_inserter(merging.aggregates));
   return merging;
 }
 
@@ -138,10 +156,10 @@ bool is_large_scan(const duckdb::LogicalGet& scan) {
 class PlanBuilder {
  public:
   /// Returns nothing if an expression cannot be part of the plan.
-  std::optional<PartialPlan> build_plan(duckdb::LogicalAggregate& aggregate) {
+  std::optional<PartialPlan> build_plan(duckdb::LogicalAggregate& aggregate, const Calls& calls) {
     add_operator(*aggregate.children[0]);
     plan_.groups = copy_expressions(aggregate.groups);
-    plan_.aggregates = copy_expressions(aggregate.expressions);
+    plan_.aggregates = copy_expressions(calls);
     if (!is_valid_) return std::nullopt;
     return std::move(plan_);
   }
@@ -213,22 +231,23 @@ bool split_aggregate(duckdb::LogicalAggregate& aggregate, duckdb::ClientContext&
   duckdb::LogicalGet* scan = find_scan(*aggregate.children[0]);
   if (scan == nullptr || aggregate.expressions.empty() || !is_large_scan(*scan)) return false;
 
-  duckdb::idx_t column_count = 0;
-  const auto read_next_column = [&](const ExpressionPointer& expression) -> ExpressionPointer {
+  const auto read_column = [&](const ExpressionPointer& expression, std::size_t index) {
     return duckdb::make_uniq<duckdb::BoundColumnRefExpression>(
-        expression->return_type, duckdb::ColumnBinding(table_index, column_count++));
+        expression->return_type, duckdb::ColumnBinding(table_index, index));
   };
   duckdb::vector<ExpressionPointer> groups;
-  for (const ExpressionPointer& key : aggregate.groups) groups.push_back(read_next_column(key));
-  duckdb::vector<ExpressionPointer> merges;
-  for (const ExpressionPointer& call : aggregate.expressions) {
-    merges.push_back(
-        make_merging_call(call->Cast<BoundAggregateExpression>(), read_next_column(call), context));
-    if (!merges.back()) return false;
-  }
+  for (const ExpressionPointer& key : aggregate.groups)
+    groups.push_back(read_column(key, groups.size()));
+  const Calls calls = make_partial_calls(aggregate.expressions, context);
+  const auto read_result = [&](std::size_t index) {
+    return read_column(calls[index], groups.size() + index);
+  };
+  std::optional<Calls> merges = make_merging_calls(calls, read_result, context);
+  if (!merges) return false;
+  merges->resize(aggregate.expressions.size());
 
   PlanBuilder builder;
-  std::optional<PartialPlan> plan = builder.build_plan(aggregate);
+  std::optional<PartialPlan> plan = builder.build_plan(aggregate, calls);
   if (!plan) return false;
   plan->settings = get_execution_settings(context);
   PartialScanDefinition definition{.encoded_plan = encode_partial_plan(*plan)};
@@ -245,7 +264,7 @@ bool split_aggregate(duckdb::LogicalAggregate& aggregate, duckdb::ClientContext&
   definition.columns = std::move(builder.columns);
   definition.bind_data = std::move(scan->bind_data);
   aggregate.groups = std::move(groups);
-  aggregate.expressions = std::move(merges);
+  aggregate.expressions = *std::move(merges);
   aggregate.children[0] = make_partial_scan_operator(std::move(definition), table_index);
   aggregate.children[0]->SetEstimatedCardinality(aggregate.estimated_cardinality);
   return true;
