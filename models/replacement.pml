@@ -114,7 +114,11 @@ proctype Candidate(byte epoch) {
 #endif
     if
     :: is_contested ->
-      write_checkpoint();
+      /* The renewal need not wait for the write of `checkpoint`. */
+      if
+      :: write_checkpoint()
+      :: own_checkpoint = log
+      fi;
 #ifndef WITHOUT_RENEWAL_BEFORE_APPEND
       renew_lease()
 #endif
@@ -122,7 +126,7 @@ proctype Candidate(byte epoch) {
     fi;
     is_contested = false
   :: EPOCH_OF(log) == epoch -> renew_lease()
-  :: EPOCH_OF(log) == epoch && own_checkpoint != log -> write_checkpoint()
+  :: EPOCH_OF(log) == epoch && checkpoint != log -> write_checkpoint()
   od
 }
 

@@ -155,6 +155,11 @@ void Checkpointer::advance_pointer(const proto::CheckpointPointer& pointer) {
   FENCELINE_ASSERT(Epoch{pointer.epoch()} == epoch_);
   FENCELINE_ASSERT(checkpoint_slot_ <= pointer.next_slot() &&
                    pointer.next_slot() <= log_.get_state().next_slot);
+  // A contested slot need not wait for `checkpoint`, unless that may be absent. Readers ignore the
+  // pointer in `lease` then.
+  if (is_pipeline_blocked() &&
+      (has_claimed_checkpoint() || lease_.get_previous_lease().has_checkpoint()))
+    lease_.record_checkpoint(pointer);
   read_pointer([=, this](const auto& current, const EntityTag& entity_tag) {
     if (!current && current.error().code == ErrorCode::kCorruptData)
       return replace_damaged_pointer(pointer, entity_tag);

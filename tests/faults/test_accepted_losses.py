@@ -89,7 +89,9 @@ def test_recovered_database_is_verified_and_backed_up_at_once(start_cluster, suf
     cluster = start_cluster(HISTORY, replicas=0)
     with cluster.connect() as writer:
         writer.execute("CREATE TABLE customers AS SELECT 1 AS id")
-        writer.execute("CREATE TABLE lines AS SELECT generate_series(1, 20000) AS total")
+        writer.execute(
+            "CREATE TABLE lines AS SELECT n, md5(n::text) FROM generate_series(1, 100000) n"
+        )
     objects = copy_database(cluster)
     lost_key = max(key for key in objects if key.endswith(suffix))
     database = copy_objects(cluster, "copy", omit_key(objects, lost_key))

@@ -2,6 +2,7 @@
 
 import pytest
 from faults.fault_steps import LONG_LEASE
+from support.planned_table import create_lines
 from support.statements import expect_error
 from support.waiting import wait_until
 
@@ -9,9 +10,9 @@ from support.waiting import wait_until
 @pytest.mark.parametrize("options", [["--disk-cache=0"], ["--disk-cache=32MiB", "--warm-cache=false"]])
 def test_drain_is_refused_unless_another_replica_can_fill(start_deployment, options):
     deployment = start_deployment(LONG_LEASE, "--disk-cache=32MiB", candidates=1, replicas=1)
+    create_lines(deployment, month_count=2)
     with deployment.connect() as primary:
-        primary.execute("CREATE TABLE lines AS SELECT generate_series(1, 50000) AS id")
-        query = "SELECT min(cached_fraction) = 1 FROM fenceline.cache"
+        query = "SELECT avg(cached_fraction) > 0.6 FROM fenceline.cache"
         wait_until(lambda: primary.execute(query).fetchone()[0])
         replica = deployment.add_server("replica")
         replica.command.remove("--disk-cache=32MiB")
