@@ -59,6 +59,7 @@ Task<Status> delete_garbage(ObjectStore& target, std::vector<Garbage> garbage) {
 
 Task<Status> sweep_backup(ObjectReader& source, ObjectStore& target, const LogState& state) {
   ObjectMarks marks(make_store_loader(target));
+  marks.accept_losses(state.history);
   const RootVisitor mark_roots = [&](const std::vector<ObjectReference>& roots) {
     std::vector<TableObject> objects;
     for (const ObjectReference& root : roots) objects.push_back({TableId(), root});

@@ -4,6 +4,7 @@
 
 #include "common/metrics.h"
 #include "history/history_step.h"
+#include "history/orphan_search.h"
 
 namespace fenceline {
 namespace {
@@ -107,8 +108,24 @@ Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request
   co_return co_await plan_purge(later_reader, request.names, has_transfers, cleared_tables);
 }
 
+Task<Status> HistoryKeeper::add_orphans(PurgePlan& plan, TransactionId end) {
+  const HistoryReader reader(make_store_loader(reader_), catalog_);
+  CO_ASSIGN_OR_RETURN(const auto orphans,
+                      co_await find_orphaned_objects(
+                          reader, writer_, end, kMaxPurgedObjectCount - plan.step.garbage.size()));
+  plan.report.keeps_orphans = !orphans;
+  if (orphans) std::ranges::copy(*orphans, std::back_inserter(plan.step.garbage));
+  co_return Status();
+}
+
 Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) {
+  const std::shared_ptr<const HistoryState> state = catalog_.get_history();
+  // After this record, the snapshot has each commit that `state` counts as decided.
+  if (state->index->has_orphans())
+    CO_RETURN_IF_ERROR(co_await commit_step(HistoryStep(*state), nullptr));
   CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await prepare_purge(request));
+  if (state->index->has_orphans())
+    CO_RETURN_IF_ERROR(co_await add_orphans(plan, state->first_open_transaction));
   // The first record ends the versions. Children precede their parents, so that a repetition of an
   // interrupted purge finds the objects that remain.
   std::vector<Garbage> garbage = std::exchange(plan.step.garbage, {});
@@ -126,6 +143,11 @@ Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) 
   }
   while (status && !remaining.empty())
     status = co_await commit_purge_step(HistoryStep(*catalog_.get_history()), remaining);
+  if (status && state->index->has_orphans() && !plan.report.keeps_orphans) {
+    HistoryStep step(*catalog_.get_history());
+    step.update.mutable_index()->clear_has_orphans();
+    status = co_await commit_step(std::move(step), nullptr);
+  }
   if (status) co_return std::move(plan.report);
   co_return make_error(ErrorCode::kCommitOutcomeUnknown,
                        "the purge has ended the former versions, but is incomplete: {}; repeat it",

@@ -13,6 +13,9 @@ namespace {
 
 /// A snapshot of 9,000 tables takes about 5 MB.
 constexpr std::size_t kMaxCachedSnapshotCount = 4;
+/// The result for a more recent time can still change.
+constexpr absl::Duration kPresentDuration = absl::Seconds(1);
+constexpr Duration kPendingPollInterval = std::chrono::milliseconds(10);
 
 HistoryReader make_cached_history_reader(const Catalog& catalog, const Interruption* interruption) {
   const auto load_object = [cache = catalog.make_reader(interruption)](ObjectReference object) {
@@ -78,7 +81,8 @@ HistoryService::HistoryService(Catalog& catalog, ReplicationStatus& replication,
     : catalog_(catalog),
       replication_(replication),
       keeper_(keeper),
-      executor_(std::move(executor)) {
+      executor_(std::move(executor)),
+      start_time_(read_wall_clock()) {
   if (keeper != nullptr) spawn_task(executor_, run_keeper(*keeper));
 }
 
@@ -109,38 +113,66 @@ Task<Result<PurgeReport>> HistoryService::purge_history(PurgeRequest request,
   co_return co_await report.wait();
 }
 
+bool HistoryService::has_replayed(absl::Time time) const {
+  const std::shared_ptr<const HistoryState> state = catalog_.get_history();
+  // The history can be ahead of the snapshot.
+  const Lsn lsn = catalog_.get_snapshot()->get_lsn();
+  return time <= state->find_last_commit_time(lsn) && state->horizon_lsn <= lsn &&
+         (state->recent_commits.empty() || state->recent_commits.back()->lsn() <= lsn.value);
+}
+
+Task<Status> HistoryService::wait_for_pending_commits(absl::Time time, Deadline deadline) {
+  if (time > read_wall_clock() - kPresentDuration) co_return Status();
+  const auto may_precede = [&](const PendingChange& change) {
+    return change.time <= absl::ToUnixMicros(time);
+  };
+  while (std::ranges::any_of(replication_.get_pending_changes(), may_precede) &&
+         !has_replayed(time)) {
+    if (Clock::now() >= deadline) {
+      co_return make_error(ErrorCode::kSerializationFailure,
+                           "a commit that can precede time {} is still pending; retry the query",
+                           format_time(time));
+    }
+    co_await sleep_for(kPendingPollInterval);
+  }
+  co_return Status();
+}
+
 Task<Status> HistoryService::wait_for_replay(HistoryPosition position, Deadline deadline) {
-  const absl::Time now = read_wall_clock();
-  // The wall clock may have been set back.
-  if (replayed_time_ > now) replayed_time_ = {};
   const auto* time = std::get_if<absl::Time>(&position);
-  if (time != nullptr ? *time <= replayed_time_
+  if (time != nullptr ? has_replayed(*time)
                       : std::get<Lsn>(position) <= catalog_.get_snapshot()->get_lsn()) {
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await replication_.fetch_latest_lsn(deadline));
-  const bool has_replayed = co_await catalog_.wait_for_lsn(lsn, deadline);
-  if (!has_replayed) {
+  const bool has_lsn = co_await catalog_.wait_for_lsn(lsn, deadline);
+  if (!has_lsn) {
     co_return make_error(ErrorCode::kSerializationFailure,
                          "AS OF requires lsn={}, but replay_lsn={}; retry the query", lsn,
                          catalog_.get_snapshot()->get_lsn());
   }
-  replayed_time_ = std::max(replayed_time_, now);
-  co_return Status();
+  if (time == nullptr) co_return Status();
+  co_return co_await wait_for_pending_commits(*time, deadline);
 }
 
 Task<Result<std::shared_ptr<const CatalogSnapshot>>> HistoryService::resolve_position(
     HistoryPosition position, Deadline replay_deadline, std::shared_ptr<MemoryAccount> account) {
   const auto* time = std::get_if<absl::Time>(&position);
   // now() comes from an interpolated clock, which can be slightly ahead.
-  const bool is_future_time = time != nullptr && *time > read_wall_clock() + absl::Milliseconds(1);
-  if (!is_future_time) CO_RETURN_IF_ERROR(co_await wait_for_replay(position, replay_deadline));
+  const bool follows_clock = time != nullptr && *time > read_wall_clock() + absl::Milliseconds(1);
+  CO_RETURN_IF_ERROR(co_await wait_for_replay(position, replay_deadline));
   std::shared_ptr<const Lsn> pin = catalog_.pin_history();
   const HistoryReader reader = make_cached_history_reader(catalog_, nullptr);
-  if (is_future_time) co_return make_range_error(reader, position, true);
+  // This server's clock can be behind the primary's.
+  if (follows_clock &&
+      *time > reader.get_state().find_last_commit_time(reader.get_snapshot().get_lsn()))
+    co_return make_range_error(reader, position, true);
   std::optional<Lsn> lsn;
   if (time != nullptr) {
     CO_ASSIGN_OR_RETURN(lsn, co_await reader.find_position(*time));
+    // After an upgrade from release 2, no commit has a time until the next one.
+    if (reader.get_state().horizon_time == absl::UnixEpoch() && *time >= start_time_)
+      lsn = reader.get_snapshot().get_lsn();
   } else {
     lsn = std::get<Lsn>(position);
   }

@@ -60,13 +60,16 @@ class HistoryService {
   Task<Result<std::shared_ptr<const UsedSnapshot>>> acquire_snapshot(
       const HistoryReader& reader, Lsn lsn, std::shared_ptr<MemoryAccount> account);
   Task<Status> wait_for_replay(HistoryPosition position, Deadline deadline);
+  /// A commit gets its time before its slot is stored, so a pending one can still precede `time`.
+  Task<Status> wait_for_pending_commits(absl::Time time, Deadline deadline);
+  /// Whether this server has each commit up to `time`, because later ones have later times.
+  bool has_replayed(absl::Time time) const;
 
   Catalog& catalog_;
   ReplicationStatus& replication_;
   HistoryKeeper* const keeper_;
   const Executor executor_;
-  /// This server has each commit that was acknowledged before this time.
-  absl::Time replayed_time_;
+  const absl::Time start_time_;
   /// The most recently used first.
   std::deque<CachedSnapshot> snapshots_;
   std::map<Lsn, std::weak_ptr<const UsedSnapshot>> used_snapshots_;

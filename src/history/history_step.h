@@ -48,6 +48,8 @@ HistoryStep plan_expiry(const HistoryState& state, Lsn lsn, Duration waited_time
 Task<Result<HistoryStep>> plan_release(const HistoryReader& reader, bool tolerates_damage);
 
 // purge_step.cpp
+/// Half of the garbage queue's limit, at about 30 bytes for each entry.
+inline constexpr std::size_t kMaxPurgedObjectCount = 4'000'000;
 struct PurgePlan {
   HistoryStep step;
   PurgeReport report;

@@ -42,8 +42,10 @@ bool ObjectMarks::mark_object(const ObjectReference& object) {
 
 Task<Status> ObjectMarks::append_children(TableObject parent,
                                           std::vector<TableObject>& children) const {
-  CO_ASSIGN_OR_RETURN(const auto objects, co_await load_child_objects(load_object_, parent.object));
-  for (const ObjectReference& object : objects) children.push_back({parent.table, object});
+  const auto objects = co_await load_child_objects(load_object_, parent.object);
+  if (!objects && is_accepted_loss(parent.object.id, objects.error())) co_return Status();
+  CO_RETURN_IF_ERROR(objects);
+  for (const ObjectReference& object : *objects) children.push_back({parent.table, object});
   co_return Status();
 }
 
@@ -77,7 +79,8 @@ bool ObjectMarks::has_common_object(const ObjectMarks& other) const {
 Task<Result<std::vector<Garbage>>> ObjectMarks::select_tree(ObjectReference root,
                                                             bool is_in_large_tree) {
   const auto children = co_await load_child_objects(load_object_, root);
-  if (!children && children.error().code != ErrorCode::kNotFound)
+  if (!children && children.error().code != ErrorCode::kNotFound &&
+      !is_accepted_loss(root.id, children.error()))
     co_return std::unexpected(children.error());
   std::vector<Garbage> subtrees;
   if (children) {

@@ -18,6 +18,9 @@ class ObjectMarks {
  public:
   explicit ObjectMarks(ObjectLoader load_object) : load_object_(std::move(load_object)) {}
 
+  /// From now on, an object of `HistoryState::lost_objects` that is still damaged has no children.
+  void accept_losses(const HistoryState& state) { lost_objects_ = state.lost_objects; }
+
   /// Marks everything that `roots` reference. Reads each metadata object once, and no block.
   Task<Status> mark_trees(std::vector<TableObject> roots);
   void add_marks(const ObjectMarks& other) {
@@ -47,6 +50,9 @@ class ObjectMarks {
 
  private:
   static std::uint64_t compute_hash(const ObjectId& object);
+  bool is_accepted_loss(const ObjectId& object, const Error& error) const {
+    return is_object_damage(error) && lost_objects_ && lost_objects_->contains(object);
+  }
   /// Returns false if it was marked before.
   bool mark_object(const ObjectReference& object);
   Task<Status> append_children(TableObject parent, std::vector<TableObject>& children) const;
@@ -56,6 +62,7 @@ class ObjectMarks {
                                                     bool is_in_large_tree);
 
   ObjectLoader load_object_;
+  std::shared_ptr<const std::set<ObjectId>> lost_objects_;
   /// The table through which each object was first reached.
   absl::flat_hash_map<std::uint64_t, TableId> tables_;
   TableGroups sharing_tables_;

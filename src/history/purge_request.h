@@ -45,6 +45,8 @@ struct PurgeReport {
   std::vector<QualifiedName> other_tables;
   /// The existing tables that had `name`, and keep their former versions.
   std::vector<QualifiedName> renamed_tables;
+  /// Objects were lost, and the purge could not find the orphans that this has left.
+  bool keeps_orphans = false;
 };
 
 }  // namespace fenceline

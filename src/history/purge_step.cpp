@@ -18,8 +18,6 @@
 namespace fenceline {
 namespace {
 
-/// Half of the garbage queue's limit, at about 30 bytes for each entry.
-constexpr std::size_t kMaxPurgedObjectCount = 4'000'000;
 constexpr std::size_t kMaxConcurrentReads = 64;
 
 std::unexpected<Error> make_size_error() {
@@ -36,7 +34,9 @@ class PurgePlanner {
         state_(reader.get_state()),
         snapshot_(reader.get_snapshot()),
         has_transfers_(has_transfers && !state_.index->has_lost_transfers()),
-        cleared_tables_(std::move(cleared_tables)) {}
+        cleared_tables_(std::move(cleared_tables)) {
+    retained_objects_.accept_losses(state_);
+  }
 
   Task<Result<PurgePlan>> plan_step(const std::vector<QualifiedName>& names) {
     CO_ASSIGN_OR_RETURN(scope_,
@@ -149,6 +149,8 @@ class PurgePlanner {
   }
 
   Task<Status> mark_table(TableId id, ConnectedTable& table) const {
+    table.current_objects.accept_losses(state_);
+    table.readable_objects.accept_losses(state_);
     std::vector<TableObject> roots;
     if (const TableEntry* entry = snapshot_.find_table(id)) roots.push_back({id, entry->version});
     CO_RETURN_IF_ERROR(co_await table.current_objects.mark_trees(roots));
@@ -167,6 +169,7 @@ class PurgePlanner {
     std::vector<ObjectReference> summaries = table.current_objects.get_summaries();
     std::ranges::copy(table.readable_objects.get_summaries(), std::back_inserter(summaries));
     for (const ObjectReference& summary : summaries) {
+      if (state_.lost_objects->contains(summary.id)) continue;
       CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await reader_.get_loader()(summary));
       if (!is_merged_segment(bytes.get_view())) continue;
       CO_ASSIGN_OR_RETURN(const MergedSegment merged, decode_merged_segment(bytes.get_view()));
@@ -247,6 +250,7 @@ class PurgePlanner {
   /// Follows `select_garbage`.
   Task<Status> add_unlinked_objects(proto::HistoryPurge& purge) const {
     ObjectMarks marks(reader_.get_loader());
+    marks.accept_losses(state_);
     for (const auto& [id, table] : tables_) marks.add_marks(table.current_objects);
     // Leaves go first, because a release can delete a parent by itself before this list's turn.
     std::array<std::vector<Garbage>, 2> leaves_and_trees;

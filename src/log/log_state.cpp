@@ -154,6 +154,7 @@ Result<std::vector<Commit>> LogState::apply_slot(const proto::LogSlot& slot,
       epoch.committed_sequences.begin(),
       epoch.committed_sequences.lower_bound(epoch.lowest_open_sequence));
   history.uncollected_purge_count = garbage.get_purge_count();
+  history.first_open_transaction = {get_epoch(), epoch.lowest_open_sequence};
   last_checksum = compute_checksum(bytes.get_view());
   ++next_slot;
   return commits;

@@ -8,6 +8,7 @@
 
 #include "log/database_identity.h"
 #include "log/effects.h"
+#include "log/history_format.pb.h"
 #include "log/incarnation.h"
 #include "maintenance/accepted_losses.h"
 
@@ -73,8 +74,14 @@ class Reincarnation {
       spdlog::warn("dropping table {}", format_table_name(point.state, table));
       drop_lost_table(point.state, table);
     }
-    if (pointer.message && pointer.message->needs_sweep())
+    const bool needs_sweep = pointer.message && pointer.message->needs_sweep();
+    if (needs_sweep)
       spdlog::warn("the backup may keep purged objects; delete the orphans that `verify` lists");
+    if (needs_sweep || !losses.damaged_tables.empty() || losses.intact_history_lsn) {
+      const auto index = std::make_shared<proto::HistoryIndex>(*point.state.history.index);
+      index->set_has_orphans(true);
+      point.state.history.index = index;
+    }
     if (losses.intact_history_lsn) {
       // A restore would not notice a missing block. No time is known at which that commit was last.
       point.state.history.horizon_lsn = *losses.intact_history_lsn;

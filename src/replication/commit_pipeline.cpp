@@ -56,6 +56,14 @@ Status check_history(const HistoryState& history, const CommitProposal& proposal
       parse_proposed_message<proto::CommitDescription>(proposal.description));
 }
 
+/// AS OF a commit's time must not select a later commit, also if this clock is behind the one that
+/// dated the last. One that was far ahead must not date all commits until the time that it showed.
+absl::Time get_next_commit_time(absl::Time last_time, absl::Time wall_time) {
+  constexpr absl::Duration kMaxClockSkew = absl::Hours(1);
+  if (last_time > wall_time + kMaxClockSkew) return wall_time;
+  return std::max(wall_time, last_time + absl::Microseconds(1));
+}
+
 void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal, absl::Time time,
                        bool enters_history) {
   proto::LogRecord& record = add_record(slot, proto::LogRecord::COMMIT, proposal);
@@ -245,6 +253,9 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
                .first->second == change.base_version;
   };
   Lsn lsn = log_.get_state().lsn;
+  const absl::Time wall_time = effects_.get_wall_time();
+  absl::Time commit_time =
+      log_.get_state().history.find_last_commit_time(lsn).value_or(absl::UnixEpoch());
   // A slot has one record that depends on the history, which the applied state can thus validate.
   bool has_history_dependent = false;
   bool has_restore_record = false;
@@ -265,7 +276,9 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
           (has_history_dependent || (skips_history && lsn > log_.get_state().lsn)));
     if (!has_failed && !is_ready) {
       if (is_update) continue;
-      if (pending.phase == Phase::kQueued) add_record(slot, proto::LogRecord::INTENT, proposal);
+      if (pending.phase == Phase::kQueued)
+        add_record(slot, proto::LogRecord::INTENT, proposal)
+            .set_time(absl::ToUnixMicros(wall_time));
       pending.phase = Phase::kIntentSent;
       for (const TableChange& change : proposal.changes) blocked_tables.insert(change.id);
       continue;
@@ -288,8 +301,8 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
       has_history_dependent = true;
       has_restore_record = !is_update;
     }
-    add_commit_record(slot, proposal, effects_.get_wall_time(),
-                      !skips_history || has_restore_record);
+    if (!is_update) commit_time = get_next_commit_time(commit_time, wall_time);
+    add_commit_record(slot, proposal, commit_time, !skips_history || has_restore_record);
     FENCELINE_ASSERT(proposal.on_decision != nullptr);
     open_transactions_.erase(proposal.sequence);
     pending.lsn = lsn = is_update ? lsn : lsn.get_next();

@@ -418,6 +418,7 @@ void ReplicationNode::handle_slot(const LogState& state, std::span<const Commit>
   for (const auto& [sequence, intent] : state.pending_intents) {
     PendingChange& pending =
         pending_changes.emplace_back(TransactionId{state.get_epoch(), sequence});
+    pending.time = intent.time();
     for (const proto::TableChange& change : intent.changes()) {
       if (const auto decoded = decode_change(change)) pending.changes.push_back(*decoded);
     }

@@ -34,6 +34,8 @@ struct ReplicaStatus {
 struct PendingChange {
   TransactionId transaction;
   std::vector<TableChange> changes;
+  /// Of the INTENT, in microseconds since 1970. Its COMMIT gets no earlier time.
+  std::int64_t time = 0;
 };
 
 /// What SQL sessions and monitoring observe of replication. Thread-safe.

@@ -308,6 +308,27 @@ def test_purge_finds_a_table_that_a_recovery_has_dropped(start_cluster):
     wait_for_erasure(cluster)
 
 
+def test_purge_erases_the_blocks_of_a_lost_manifest(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        writer.execute(
+            f"""CREATE TABLE other AS SELECT 1 AS id;
+            CREATE TABLE customers AS SELECT '{SECRET}' AS email, md5(n::text)
+            FROM generate_series(1, 200000) n"""
+        )
+    recover_from_loss(cluster, lambda keys: [key for key in keys if key.endswith(".manifest")])
+    with cluster.connect() as writer:
+        notices = []
+        writer.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        writer.execute("ALTER TABLE other PURGE HISTORY")
+        assert "orphans" in notices.pop()
+        writer.execute("DROP TABLE customers")
+        writer.execute("ALTER TABLE customers PURGE HISTORY")
+        assert not notices
+        wait_for_erasure(cluster)
+        assert writer.execute("TABLE other").fetchall() == [(1,)]
+
+
 def test_purge_erases_the_objects_of_a_lost_history_segment(start_cluster):
     cluster = start_cluster(*OPTIONS, replicas=0)
     with cluster.connect() as writer:

@@ -210,6 +210,11 @@ Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
                                 "\"{}\"",
                                 name.name, statement.name)});
   }
+  if (report->keeps_orphans) {
+    environment.notices.push_back(
+        {.message = "the bucket may have orphans, which the purge could not delete; run `fenceline "
+                    "verify`, remove the damage that it reports, and purge again"});
+  }
   for (const QualifiedName& name : report->renamed_tables) {
     environment.notices.push_back(
         {.message =

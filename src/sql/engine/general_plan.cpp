@@ -110,7 +110,7 @@ Task<Result<ScanSource>> open_table(const StatementContext& context, const Table
   for (const ColumnDefinition& column : source.table->definition->columns)
     source.column_types.push_back(column.type);
   if (const auto& sequence = source.table->definition->sequence) {
-    CO_ASSIGN_OR_RETURN(source.view_rows, co_await read_sequence_row(context, *sequence));
+    CO_ASSIGN_OR_RETURN(source.view_rows, co_await read_sequence_row(context, name, *sequence));
     source.table.reset();
   }
   co_return source;

@@ -3,6 +3,7 @@
 #include "common/concurrency.h"
 #include "sql/engine/catalog/catalog_objects.h"
 #include "sql/engine/system_views.h"
+#include "sql/query/past_tables.h"
 #include "sql/query/privileges.h"
 
 namespace fenceline {
@@ -95,9 +96,15 @@ Task<Status> load_sequence_positions(ExecutionState& state) {
   co_return co_await run_concurrently(tables.size(), kMaxConcurrentReads, start_load);
 }
 
-Task<Result<RowBatch>> read_sequence_row(const StatementContext& context,
+Task<Result<RowBatch>> read_sequence_row(const StatementContext& context, const TableName& name,
                                          const SequenceDefinition& sequence) {
-  CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await read_position(context, sequence));
+  // A kept snapshot is a past position too, but sequences are outside every snapshot.
+  const bool reads_past = !name.as_of.empty() || context.settings->as_of;
+  const CatalogSnapshot* past =
+      reads_past && context.past_tables ? context.past_tables->find_snapshot(name) : nullptr;
+  Task<Result<SequencePosition>> read =
+      past != nullptr ? read_counter(context, sequence, *past) : read_position(context, sequence);
+  CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await std::move(read));
   std::vector<ColumnVector> columns;
   for (const std::int64_t value :
        {position.value, std::int64_t{0}, std::int64_t{position.is_called}})

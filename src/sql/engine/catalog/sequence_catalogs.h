@@ -12,7 +12,7 @@ Task<Status> resolve_sequences(ExecutionState& state,
 /// Sets `state.sequence_positions`. Requires `state.summaries`.
 Task<Status> load_sequence_positions(ExecutionState& state);
 /// Returns the only row of `SELECT * FROM sequence`.
-Task<Result<RowBatch>> read_sequence_row(const StatementContext& context,
+Task<Result<RowBatch>> read_sequence_row(const StatementContext& context, const TableName& name,
                                          const SequenceDefinition& sequence);
 
 }  // namespace fenceline

@@ -1,0 +1,74 @@
+#include "history/orphan_search.h"
+
+#include <algorithm>
+
+#include "history/object_marks.h"
+#include "log/log_format.h"
+
+namespace fenceline {
+namespace {
+
+constexpr Duration kPageTimeout = std::chrono::minutes(1);
+
+Task<Status> mark_retained_objects(const HistoryReader& reader, ObjectMarks& marks) {
+  const HistoryState& state = reader.get_state();
+  std::vector<TableObject> roots;
+  // A release needs these to reach their older children. Some can be collected already.
+  std::vector<Garbage> unlinked_trees;
+  const auto append_root = [&](const proto::ObjectReference& message) {
+    if (const auto object = decode_reference(message)) roots.push_back({TableId(), *object});
+  };
+  CommitScan scan;
+  scan.visit_segment = [&](const auto& reference, const proto::HistorySegment& segment) {
+    append_root(reference.object());
+    append_root(segment.catalog());
+  };
+  scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+    for (const proto::TableChange& change : commit.undo_changes()) {
+      if (!state.is_purged(TableId{change.table_id()}, Lsn{commit.lsn() - 1}))
+        append_root(change.new_entry().version());
+    }
+    for (const proto::ObjectReference& message : commit.unused_trees()) {
+      if (const auto root = decode_reference(message)) unlinked_trees.push_back({*root, true});
+    }
+    return true;
+  };
+  CO_RETURN_IF_ERROR(co_await reader.scan_commits(scan));
+  std::vector<TableObject> current_roots;
+  for (const TableEntry* entry : reader.get_snapshot().list_tables())
+    current_roots.push_back({entry->id, entry->version});
+  // The operator may yet repair a partition that still exists.
+  CO_RETURN_IF_ERROR(co_await marks.mark_trees(std::move(current_roots)));
+  marks.accept_losses(state);
+  CO_RETURN_IF_ERROR(co_await marks.mark_trees(std::move(roots)));
+  CO_RETURN_IF_ERROR(co_await marks.select_garbage(std::move(unlinked_trees)));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<std::optional<std::vector<Garbage>>>> find_orphaned_objects(const HistoryReader& reader,
+                                                                        ObjectWriter& lister,
+                                                                        TransactionId end,
+                                                                        std::size_t max_count) {
+  ObjectMarks marks(reader.get_loader());
+  const Status status = co_await mark_retained_objects(reader, marks);
+  if (!status && is_object_damage(status.error())) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(status);
+  std::vector<Garbage> orphans;
+  for (std::string start_after;;) {
+    const RequestOptions options{RequestClass::kCollection, make_deadline(kPageTimeout)};
+    CO_ASSIGN_OR_RETURN(
+        const ListingPage page,
+        co_await lister.list_page(std::string(kObjectPrefix), start_after, options));
+    for (const ListedObject& object : page.objects) {
+      const std::optional<ObjectId> id = parse_object_key(object.key);
+      if (id && id->transaction < end && !marks.is_marked(*id)) orphans.push_back({{*id}});
+    }
+    if (orphans.size() > max_count) co_return std::nullopt;
+    if (!page.is_truncated || page.objects.empty()) co_return orphans;
+    start_after = page.objects.back().key;
+  }
+}
+
+}  // namespace fenceline
