@@ -1,5 +1,7 @@
 """A backup that has missed garbage deletes an erased value, whenever its source does."""
 
+import time
+
 import pytest
 from support.backup import Backup, parse_report
 from support.erasure import INDEXED_SECRET as SECRET
@@ -25,10 +27,16 @@ def test_sweep_deletes_what_the_source_has_failed_to_delete(start_cluster):
         parse_report(backup.run_backup())
         refusal = cluster.store.add_fault("fail_delete_key", key="database/objects/*")
         erase_customers(writer)
-    # The first batches have then left the queue.
-    attempt_count = cluster.store.get_fault(refusal)["matched"]
+
+    def count_attempts():
+        return cluster.store.get_fault(refusal)["matched"]
+
+    # After a failed round, only deferred batches list the objects.
+    for _ in range(3):
+        time.sleep(0.5)
+        attempt_count = count_attempts()
+        wait_until(lambda attempt_count=attempt_count: count_attempts() > attempt_count)
     wait_until(lambda: parse_report(backup.run_backup()) and not find_stored_secrets(backup))
-    assert cluster.store.get_fault(refusal)["matched"] >= attempt_count
     assert find_stored_secrets(Backup(cluster, "database"))
     parse_report(backup.run_offline_command("verify"))
 

@@ -78,10 +78,11 @@ def test_only_a_superuser_reads_a_dropped_view(writer):
     lsn = commit(
         writer,
         """CREATE TABLE t AS SELECT 100 AS amount; CREATE VIEW inner_view AS TABLE t;
-        CREATE VIEW outer_view AS TABLE inner_view; GRANT SELECT ON t, outer_view TO PUBLIC""",
+        CREATE VIEW outer_view AS TABLE inner_view; GRANT SELECT ON outer_view TO PUBLIC""",
     )
     writer.execute("DROP VIEW inner_view CASCADE")
     assert read_past(writer, "amount", "outer_view", lsn) == [(100,)]
+    writer.execute("GRANT SELECT ON t TO PUBLIC")
     become_new_user(writer)
     with expect_error("42501"):
         read_past(writer, "amount", "outer_view", lsn)
