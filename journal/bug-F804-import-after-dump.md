@@ -7,7 +7,7 @@ Found by a model-run test. The restore created the tables in another order, so o
 **Fix.** The files are now another table's, and are refused as in [F803](bug-F803-import-after-staging-table.md). The opposite mistake, skipping a file because of an inherited entry, needed an identity: each entry now has the table's name,
 and the database's incarnation with the table's ID. A rename keeps one, and a recovery from a backup the other. An entry with neither, and each older one with that OID, belongs to another table. The owner's next import adds the columns to a ledger of release 3.
 
-**Limit.** If an OID has only entries of release 3, nothing shows that another table wrote them. No file loads twice, but the table that inherits the OID skips those files if it has rows and is given them.
+**Limit.** If an OID has only entries of release 3, only the history shows that they are older than the table, and import then refuses to skip them. Once that has expired, or the table has a newer entry, a table with rows that has inherited the OID skips those files if it is given them. No file loads twice.
 
 **Cost.** The ledger has two more columns, and the server the view `fenceline.incarnation`. After a restore into another database, a repeated import needs the statement that it prints.
 

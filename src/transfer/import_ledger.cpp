@@ -85,7 +85,7 @@ Status ImportLedger::prepare_table(SqlClient& client) {
 Status ImportLedger::delete_unpaired_entries(SqlClient& client) const {
   const std::string selection =
       target_.is_partition() ? fmt::format(
-                                   "FROM {0} WHERE table_oid = {1} AND table_identity IS NOT NULL "
+                                   "FROM {0} WHERE table_oid = {1} AND table_name IS NOT NULL "
                                    "AND url NOT IN (SELECT url FROM {0} WHERE table_oid = {2})",
                                    quoted_name_, target_.oid, target_.stored_oid)
                              : fmt::format(
@@ -135,6 +135,7 @@ Status ImportLedger::remove_imported_objects(SqlClient& client, std::vector<Obje
                       "them again, run DELETE FROM {} WHERE {}",
                       target_.quoted_name, quoted_name_, own_condition_);
   }
+  if (imported_count > 0) RETURN_IF_ERROR(check_anonymous_entries(client));
   ASSIGN_OR_RETURN(const std::vector<ForeignEntry> entries, fetch_foreign_entries(client, objects));
   if (entries.empty()) return {};
   // No table had the rows of these objects before their oldest entry.
@@ -158,6 +159,22 @@ Status ImportLedger::check_inherited_entries(SqlClient& client,
                       quoted_name_, inherited_condition_);
   }
   return {};
+}
+
+Status ImportLedger::check_anonymous_entries(SqlClient& client) const {
+  if (!has_identity_columns_) return {};
+  const std::string sql = fmt::format(
+      "SELECT max(imported_at) FROM {} WHERE {} AND url <> '' HAVING count(table_identity) = 0",
+      quoted_name_, own_condition_);
+  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {}));
+  if (rows.empty() || rows[0].at(0).empty()) return {};
+  ASSIGN_OR_RETURN(const RowHistory history, RowHistory::fetch(client, target_, rows[0][0]));
+  if (!history.starts_empty) return {};
+  return make_error(ErrorCode::kDataException,
+                    "the entries of {0} are older than its rows, so they may be those of a table "
+                    "that had its OID; if it lacks their rows, add 4294967296 to their table_oid; "
+                    "if it has them, run UPDATE {1} SET table_identity = 'confirmed' WHERE {2}",
+                    target_.quoted_name, quoted_name_, own_condition_);
 }
 
 Result<std::vector<ImportLedger::ForeignEntry>> ImportLedger::fetch_foreign_entries(

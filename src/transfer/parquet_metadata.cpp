@@ -70,9 +70,10 @@ void add_pandas_metadata(const json& pandas, WriterMetadata& metadata) {
   }
   for (const json& index : pandas.value("index_columns", json::array())) {
     if (!index.is_object() || get_string(index, "/kind") != "range") continue;
+    std::optional<std::int64_t> stop;
+    if (index.contains("stop")) stop = index.at("stop").get<std::int64_t>();
     if (const std::string name = get_string(index, "/name"); !name.empty())
-      metadata.range_indexes.push_back(
-          {name, index.at("start"), index.at("stop"), index.at("step")});
+      metadata.range_indexes.push_back({name, index.at("start"), stop, index.at("step")});
   }
 }
 

@@ -25,14 +25,15 @@ struct OriginalType {
 
 /// A column that pandas stores only in the metadata. Row `n` has the value `start + n * step`.
 struct RangeIndex {
+  /// Requires `stop`.
   Int128 get_row_count() const {
-    if (step == 0) return -1;
-    return std::max<Int128>(0, (Int128{stop} - start + step - (step > 0 ? 1 : -1)) / step);
+    if (step == 0) return 0;
+    return std::max<Int128>(0, (Int128{stop.value()} - start + step - (step > 0 ? 1 : -1)) / step);
   }
 
   std::string name;
   std::int64_t start = 0;
-  std::int64_t stop = 0;
+  std::optional<std::int64_t> stop;
   std::int64_t step = 1;
 };
 

@@ -220,7 +220,7 @@ class ParquetSource final : public RowSource {
       if (column == nullptr || std::ranges::contains(mapping_.columns, *column) ||
           is_ignored_column(options_, index.name, names))
         continue;
-      if (index.get_row_count() != file.metadata()->num_rows()) {
+      if (index.stop && index.get_row_count() != file.metadata()->num_rows()) {
         return make_error(
             ErrorCode::kBadCopyFileFormat,
             "the file lacks the values of column {:?}: it has {} rows, but pandas recorded a range "

@@ -318,3 +318,18 @@ def test_deleted_entry_of_a_partition_or_its_parent_applies_to_both(database, so
     source.run_import(key="month=3")
     source.run_import(key="month=2", table=tables[1])
     assert source.read_rows() == MONTH_ROWS[2:]
+
+
+def test_refuses_entries_of_release_3_that_are_older_than_the_table(database, source):
+    source.write_objects(MONTH_FILES)
+    source.run_import()
+    database.execute("CREATE TABLE source AS TABLE target WITH NO DATA")
+    database.execute("INSERT INTO source TABLE target")
+    # A restored dump can give the table the OID of these entries.
+    database.execute(
+        """UPDATE fenceline_imported_files SET table_oid = 'source'::regclass::oid::bigint,
+        table_name = NULL, table_identity = NULL WHERE starts_with(url, %s)""",
+        [source.url],
+    )
+    run_printed_statement(source, table="source")
+    assert "imported 0 rows" in source.run_import(table="source")
