@@ -204,7 +204,7 @@ TEST_F(ParquetSource, reads_bool8_as_boolean) {
 
 TEST_F(ParquetSource, computes_a_named_range_index_of_pandas) {
   set_pandas_metadata(
-      R"({"index_columns": [{"kind": "range", "name": "id", "start": 10, "step": 5}]})");
+      R"({"index_columns": [{"kind": "range", "name": "id", "start": 10, "stop": 20, "step": 5}]})");
   write_value(arrow::int64(), 7);
   EXPECT_EQ(read_last_row(kBigint), "7|15");
   set_pandas_metadata(R"({"index_columns": [{"kind": "range", "name": "id"}]})");
