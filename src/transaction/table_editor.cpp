@@ -8,6 +8,7 @@
 #include "catalog/index_progress.h"
 #include "catalog/partition_names.h"
 #include "common/concurrency.h"
+#include "common/time_slice.h"
 #include "common/utf8.h"
 #include "transaction/content_disposal.h"
 #include "transaction/content_validation.h"
@@ -18,6 +19,7 @@ namespace fenceline {
 namespace {
 
 constexpr std::size_t kMaxConcurrentPartitions = 8;
+constexpr std::size_t kMaxIndexCount = 1000;
 /// Rewriting a block repeats the value in memory for each of its rows.
 constexpr std::size_t kMaxInitialValueSize = 1024;
 
@@ -154,6 +156,8 @@ Status TableEditor::rename_column(std::string_view name, std::string new_name) {
 Task<Result<std::string>> TableEditor::reserve_name(std::string name, std::string columns,
                                                     std::string label) {
   for (int attempt = 0;; ++attempt) {
+    if (is_time_slice_over()) co_await yield_time_slice();
+    CO_RETURN_IF_ERROR(transaction_.check_interrupts());
     QualifiedName candidate{entry_.name.schema, name};
     if (name.empty()) candidate.name = make_object_name(entry_.name.name, columns, label, attempt);
     CO_ASSIGN_OR_RETURN(const bool is_unused, co_await transaction_.lock_unused_name(candidate));
@@ -187,6 +191,11 @@ Status TableEditor::set_partitioning(PartitionMethod method, std::string_view co
 Task<Result<std::string>> TableEditor::define_index(std::string name,
                                                     std::vector<std::string> column_names,
                                                     IndexKind kind) {
+  if (definition_.indexes.size() >= kMaxIndexCount) {
+    co_return make_error(ErrorCode::kProgramLimitExceeded,
+                         "tables can have at most {} indexes and UNIQUE constraints",
+                         kMaxIndexCount);
+  }
   IndexDefinition index{.kind = kind};
   CO_ASSIGN_OR_RETURN(index.columns, find_columns(column_names));
   if (index.is_unique()) CO_RETURN_IF_ERROR(check_partition_column(index.columns));
@@ -203,6 +212,8 @@ Task<Status> TableEditor::add_index(std::string name, std::vector<std::string> c
   if (const IndexDefinition& added = definition_.indexes.back(); added.is_unique()) {
     const auto table = std::make_shared<const TableVersion>(make_version());
     for (std::size_t index = 0; index < partitions_.size(); ++index) {
+      if (is_time_slice_over()) co_await yield_time_slice();
+      CO_RETURN_IF_ERROR(transaction_.check_interrupts());
       CO_RETURN_IF_ERROR(add_table_subject(co_await check_unique_partition(
           transaction_.get_writer_services(), table, added, index)));
     }
@@ -330,6 +341,8 @@ Task<Status> TableEditor::check_default_rows() {
 
 void TableEditor::drop_partition(std::size_t index) {
   discard_content(transaction_.get_writer_services().sink, partitions_.get_view(index).content);
+  if (!partitions_.get_view(index).content.is_empty())
+    transaction_.get_recorder().record_removal({entry_.id, partitions_[index].name});
   directory_.remove_partition(partitions_[index]);
   definition_.listed_partition_tables.erase(partitions_[index].name);
   partitions_.remove_partition(index);
@@ -340,6 +353,7 @@ void TableEditor::truncate_partition(std::size_t index) {
   if (partitions_.get_view(index).content.is_empty()) return;
   discard_content(transaction_.get_writer_services().sink, partitions_.get_view(index).content);
   partitions_.set_content(index, {});
+  transaction_.get_recorder().record_removal({entry_.id, partitions_[index].name});
 }
 
 Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_t index,
@@ -361,12 +375,13 @@ Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_
             : check_partition_bounds(services.cache, source, content, column, partition);
     CO_RETURN_IF_ERROR(co_await std::move(check));
   }
-  if (!std::ranges::contains(origins_, origin) && !content.is_empty()) origins_.push_back(origin);
+  origin.partition_name = partition.name;
+  if (!content.is_empty()) origins_.push_back(std::move(origin));
   const PartitionWriter writer(services, definition_);
   CO_ASSIGN_OR_RETURN(PartitionContent adopted,
                       co_await writer.adopt_content(std::move(content), source));
   // A valid index stays valid. An unfinished one is left to the background.
-  const bool needs_build = needs_indexes_beyond(source);
+  const bool needs_build = lacks_finished_index(adopted);
   partitions_.set_content(index, std::move(adopted));
   CO_RETURN_IF_ERROR(add_table_subject(co_await check_installed_rows(index, source)));
   if (needs_build) CO_RETURN_IF_ERROR(co_await build_partition_indexes(index));
@@ -383,22 +398,28 @@ Task<Status> TableEditor::exchange_partition(std::size_t index, TableEditor& oth
   const ChangeRecorder::Source origin{entry_.id};
   const ChangeRecorder::Source other_origin{other.entry_.id};
   const PartitionContent incoming = other.partitions_[0].content;
+  const bool gives_rows = !partitions_.get_view(index).content.is_empty();
   CO_ASSIGN_OR_RETURN(PartitionContent outgoing,
                       co_await install_partition_content(index, incoming, other.definition_,
                                                          other_origin, kOperation));
   CO_RETURN_IF_ERROR(co_await other.install_partition_content(0, std::move(outgoing), definition_,
                                                               origin, kOperation));
   ChangeRecorder& recorder = transaction_.get_recorder();
+  const ChangeRecorder::Location location{entry_.id, partitions_[index].name};
+  const ChangeRecorder::Location other_location{other.entry_.id};
+  if (!incoming.is_empty()) {
+    recorder.record_move(other_location, location, gives_rows);
+  } else if (gives_rows) {
+    recorder.record_move(location, other_location, false);
+  }
   recorder.record_command(entry_.id, "EXCHANGE PARTITION", partitions_[index].name);
   recorder.record_command(other.entry_.id, "EXCHANGE PARTITION", "");
   co_return Status();
 }
 
-bool TableEditor::needs_indexes_beyond(const TableDefinition& source) const {
-  const std::set<ColumnId> source_columns = source.get_indexed_columns();
+bool TableEditor::lacks_finished_index(const PartitionContent& content) const {
   return std::ranges::any_of(definition_.get_indexed_columns(), [&](ColumnId column) {
-    return !source_columns.contains(source.columns[definition_.get_column_index(column)].id) &&
-           is_index_finished(partitions_, column);
+    return !find_index(content.indexes, column) && is_index_finished(partitions_, column);
   });
 }
 
@@ -416,7 +437,9 @@ void TableEditor::finish() {
   }
   ChangeRecorder& recorder = transaction_.get_recorder();
   recorder.record_structure_change(id);
-  for (const ChangeRecorder::Source& origin : origins_) recorder.record_transfer(origin, id);
+  recorder.record_name(id, entry_.name);
+  for (const ChangeRecorder::Source& origin : std::exchange(origins_, {}))
+    recorder.record_transfer(origin, id);
 }
 
 }  // namespace fenceline

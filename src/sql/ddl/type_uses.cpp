@@ -23,8 +23,31 @@ Task<Result<const UserType*>> lock_used_type(Environment& environment, TableName
   co_return relation ? relation->version->definition->user_type : nullptr;
 }
 
+bool has_all_values(const UserType& type, const UserType& former);
+
+/// A nested type has another OID if it has been created again too.
+bool has_same_base(const UserType& type, const UserType& former) {
+  if (!type.base || !former.base) return type.base == former.base;
+  ColumnDefinition base = *former.base;
+  const auto adopt_type = [](const UserType*& nested, const UserType* current) {
+    if (nested && current &&
+        (nested->oid == current->oid ||
+         (nested->name == current->name && has_all_values(*current, *nested))))
+      nested = current;
+  };
+  adopt_type(base.domain, type.base->domain);
+  adopt_type(base.type.enum_type, type.base->type.enum_type);
+  if (base != *type.base) return false;
+  // No restore validates the constraints of a domain, so their labels must keep their order.
+  const UserType* const former_enum = former.base->type.enum_type;
+  if (former_enum == nullptr || former.checks.empty()) return true;
+  return std::ranges::is_sorted(former_enum->labels, {}, [&](const std::string& label) {
+    return std::ranges::find(base.type.enum_type->labels, label);
+  });
+}
+
 bool has_all_values(const UserType& type, const UserType& former) {
-  return type.base == former.base && type.checks == former.checks &&
+  return has_same_base(type, former) && type.checks == former.checks &&
          std::ranges::all_of(former.labels, [&](const std::string& label) {
            return std::ranges::contains(type.labels, label);
          });
@@ -48,14 +71,13 @@ Task<Result<const UserType*>> lock_current_version(Environment& environment,
                        "type \"{}\" has been dropped; create it again as it was", name);
 }
 
-Task<Result<std::set<TableId>>> find_type_uses(const StatementContext& context,
-                                               const UserType& type) {
+Task<Result<std::set<TableId>>> lock_type_uses(StatementContext& context, const UserType& type) {
   const RelationFilter uses_type = [&](const TableDefinition& relation) {
     TableDefinition changed = relation;
     replace_user_type(changed, type, kNoType);
     return changed != relation;
   };
-  co_return co_await find_relations(context, uses_type);
+  co_return co_await lock_matching_relations(context, uses_type);
 }
 
 /// Leaves the columns of a domain that uses `type` to the drop of that domain.
@@ -157,7 +179,7 @@ void mark_own_default(ColumnDefinition& column) {
 
 Task<Status> replace_type_uses(Environment& environment, const UserType& old_type,
                                const UserType& new_type) {
-  CO_ASSIGN_OR_RETURN(const auto relations, co_await find_type_uses(environment.context, old_type));
+  CO_ASSIGN_OR_RETURN(const auto relations, co_await lock_type_uses(environment.context, old_type));
   for (const TableId id : relations) {
     CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment.context, id));
     if (!relation) continue;
@@ -169,7 +191,7 @@ Task<Status> replace_type_uses(Environment& environment, const UserType& old_typ
 }
 
 Task<Status> drop_type_uses(Environment& environment, const UserType& type, bool is_cascading) {
-  CO_ASSIGN_OR_RETURN(const auto relations, co_await find_type_uses(environment.context, type));
+  CO_ASSIGN_OR_RETURN(const auto relations, co_await lock_type_uses(environment.context, type));
   for (const TableId id : relations) {
     CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment.context, id));
     if (!relation) continue;

@@ -41,7 +41,9 @@ std::vector<TableName> list_possible_parents(const StatementContext& context,
        name.schema.empty() ? get_search_schemas(context) : std::vector{name.schema}) {
     TableName parent = name;
     parent.schema = schema;
-    if (find_table(context, parent) != nullptr) break;
+    // In the past, a partition of that name precedes a table that has only taken it since.
+    const TableEntry* table = find_table(context, parent);
+    if (table != nullptr && table->name.name == name.name) break;
     if (const TableEntry* entry = find_relation(context, parent))
       parents.emplace_back(parent).name = entry->name.name;
     while (parent.name.size() > 1) {
@@ -79,6 +81,26 @@ Result<std::shared_ptr<const TableDefinition>> define_partition_table(const Tabl
 
 std::shared_ptr<const TableDefinition> define_only_parent(const TableDefinition& parent) {
   return define_selection(parent, "", "true");
+}
+
+Task<Result<bool>> has_only_partition_tables(const StatementContext& context, const TableName& name,
+                                             const TableVersion& table) {
+  CO_ASSIGN_OR_RETURN(const TableEntry* entry, resolve_table(context, name));
+  const QualifiedName parent_name = entry->name;
+  const TableDefinition& definition = *table.definition;
+  for (std::size_t index = 0; index < table.partitions.size(); ++index) {
+    const PartitionView partition = table.partitions.get_view(index);
+    if (!is_partition_table(parent_name.name, definition, partition)) co_return false;
+    if (definition.listed_partition_tables.contains(partition.name)) continue;
+    // In format 3, another relation or partition table can hide it.
+    const TableName partition_name{parent_name.schema, std::string(partition.name), name.as_of};
+    if (find_relation(context, partition_name) != nullptr) co_return false;
+    const std::vector<TableName> parents = list_possible_parents(context, partition_name);
+    if (!parents.empty() && parents.front().name == parent_name.name) continue;
+    CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, partition_name));
+    if (parent && parent->name != parent_name.name) co_return false;
+  }
+  co_return true;
 }
 
 std::shared_ptr<const TableVersion> hide_other_partitions(const TableVersion& parent,

@@ -5,7 +5,7 @@
 #include "common/interruptible_wait.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
-#include "sql/query/token_cursor.h"
+#include "sql/query/regclass_literals.h"
 #include "transaction/transaction.h"
 
 namespace fenceline {
@@ -58,7 +58,9 @@ void SessionSequences::discard_run() {
 Result<SequenceAllocator*> get_allocator(const StatementContext& context,
                                          std::string_view function) {
   SequenceAllocator* allocator = context.sequences->find_allocator();
-  if (allocator != nullptr && !context.settings->is_transaction_read_only()) return allocator;
+  const SessionSettings& settings = *context.settings;
+  if (allocator != nullptr && !settings.is_transaction_read_only() && !settings.as_of)
+    return allocator;
   return make_error(ErrorCode::kReadOnlyTransaction,
                     "cannot execute {}() in a read-only transaction", function);
 }
@@ -176,12 +178,10 @@ std::string replace_sequence_names(std::string_view expression,
     if ((function != "nextval" && function != "currval" && function != "setval") ||
         !cursor.accept("("))
       continue;
-    const Token& literal = cursor.peek();
-    const std::optional<std::string> name = cursor.consume_string();
-    if (!name) continue;
-    cursor.consume_any_phrase(":: regclass|:: pg_catalog . regclass");
-    if (!cursor.matches_any({")", ","})) continue;
-    text.append(copied_end, literal.text.begin());
+    const Token& argument = cursor.peek();
+    const std::optional<std::string> name = consume_regclass_literal(cursor);
+    if (!name || !cursor.matches_any({")", ","})) continue;
+    text.append(copied_end, argument.text.begin());
     text += fmt::format("'{}'::regclass", absl::StrReplaceAll(replace(*name), {{"'", "''"}}));
     copied_end = cursor.peek().text.begin();
   }

@@ -73,7 +73,13 @@ Status check_initial_position(const Catalog& catalog, const SequenceDefinition& 
 Task<Result<SequencePosition>> read_counter(const StatementContext& context,
                                             const SequenceDefinition& sequence) {
   const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
-  const TableEntry* entry = snapshot->find_relation(kCounterTableName);
+  co_return co_await read_counter(context, sequence, *snapshot);
+}
+
+Task<Result<SequencePosition>> read_counter(const StatementContext& context,
+                                            const SequenceDefinition& sequence,
+                                            const CatalogSnapshot& snapshot) {
+  const TableEntry* entry = snapshot.find_relation(kCounterTableName);
   LockedCounter counter{{sequence.first_value}};
   if (entry != nullptr) {
     const Interruption* interruption = context.interruption.get();

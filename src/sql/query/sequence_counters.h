@@ -11,6 +11,7 @@
 namespace fenceline {
 
 class Catalog;
+class CatalogSnapshot;
 class Transaction;
 struct StatementContext;
 
@@ -42,6 +43,9 @@ struct SequenceRange {
 /// Reads the server's newest snapshot at every isolation level.
 Task<Result<SequencePosition>> read_counter(const StatementContext& context,
                                             const SequenceDefinition& sequence);
+Task<Result<SequencePosition>> read_counter(const StatementContext& context,
+                                            const SequenceDefinition& sequence,
+                                            const CatalogSnapshot& snapshot);
 
 struct LockedCounter {
   SequencePosition position;
