@@ -43,6 +43,8 @@ Task<Status> Backup::copy_present_position() {
   if (is_opening) {
     CO_ASSIGN_OR_RETURN(log_, co_await BackupLog::open_log(target_, lease));
     complete_listing_time_ = make_deadline(options_.listing_delay);
+  }
+  if (is_opening && log_->get_pointer().next_slot() > 0) {
     // Another run can have advanced the target beyond the first read.
     CO_ASSIGN_OR_RETURN(lease, co_await read_source_lease());
     if (log_->get_incarnation().value != lease.incarnation())

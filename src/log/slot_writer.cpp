@@ -1,6 +1,7 @@
 #include "log/slot_writer.h"
 
 #include "common/checksum.h"
+#include "log/log_reader.h"
 #include "log/truncation_bound.h"
 
 namespace fenceline {
@@ -48,16 +49,26 @@ struct SlotWrite {
   void check_checkpoint(bool holds_own_bytes, bool lacks_predecessor) const {
     const SlotIndex checked_index = lacks_predecessor ? index - 1 : index;
     read_truncation_bound(*effects, incarnation, checked_index, [=, *this](const auto& pointer) {
-      if (!pointer) return retry_conclusion(holds_own_bytes);
-      if (lacks_predecessor && pointer->next_slot() < index) {
-        return effects->stop_protocol("the bucket was restored or damaged: it no longer has {}",
-                                      format_slot_key(index - 1));
-      }
+      if (!pointer)
+        return lacks_predecessor ? check_gap_without_lease() : retry_conclusion(holds_own_bytes);
+      if (lacks_predecessor && pointer->next_slot() < index) return report_gap();
       const bool is_in_log = holds_own_bytes && !is_takeover;
       if (!is_in_log && pointer->next_slot() > index) return continuation(SlotOutcome::kTruncated);
       if (is_in_log && Epoch{pointer->epoch()} > epoch) return check_successor_fence();
       continuation(holds_own_bytes ? SlotOutcome::kWritten : SlotOutcome::kRejected);
     });
+  }
+
+  /// A server of a restored bucket must stop even if it cannot read `lease`.
+  void check_gap_without_lease() const {
+    read_checkpoint(*effects, incarnation, [*this](const auto& pointer, const EntityTag&) {
+      pointer && pointer->next_slot() < index ? report_gap() : retry_conclusion(true);
+    });
+  }
+
+  void report_gap() const {
+    effects->stop_protocol("the bucket was restored or damaged: it no longer has {}",
+                           format_slot_key(index - 1));
   }
 
   /// A successor's history includes this slot only if its fence is the next slot.

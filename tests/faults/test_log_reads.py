@@ -288,12 +288,14 @@ def test_replica_and_verify_detect_an_overwritten_fence(start_deployment):
     successor.restart()
     wait_until(lambda: read_object("checkpoint") != checkpoint)
     successor.kill()
-    write_object(slot_key, late_slot)
-    replica.resume_process()
-
+    write_object(slot_key, b"overwritten")
     result = deployment.run_verify()
     assert result.returncode == 1
     assert "damaged or overwritten" in result.stdout + result.stderr
+    # The late slot loses nothing, and excludes further writes as the fence did.
+    write_object(slot_key, late_slot)
+    replica.resume_process()
+    assert deployment.run_verify().returncode == 0
 
     def read_counter():
         with (

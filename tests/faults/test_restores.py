@@ -864,7 +864,8 @@ def test_later_snapshot_replaces_a_lost_slot_although_a_new_table_is_damaged(sta
 def test_oldest_recovery_point_is_the_newest_intact_one(start_database, has_objects):
     database = start_database()
     wait_until(lambda: "checkpoint" in database.deployment.list_keys())
-    old_checkpoint = database.read_objects(["checkpoint"])
+    # A later `lease` would name the later snapshot.
+    old_checkpoint = database.read_objects(["checkpoint", "lease"])
     old_keys = database.deployment.list_keys("objects/")
     database.insert_notes([1])
     lost_key = max(database.deployment.list_keys("log/"))

@@ -125,8 +125,11 @@ Task<Status> alter_sequence(Environment& environment, const TableState& relation
                             const SequenceOptions& options) {
   TableEditor editor(environment.get_transaction(), relation);
   SequenceDefinition& sequence = *editor.edit_definition().sequence;
-  CO_ASSIGN_OR_RETURN(const SequencePosition position,
-                      co_await read_position(environment.context, sequence));
+  SequencePosition position;
+  // A recovery point can have lost the position, which RESTART does not need.
+  if (!find_option(options, kRestart)) {
+    CO_ASSIGN_OR_RETURN(position, co_await read_position(environment.context, sequence));
+  }
   CO_RETURN_IF_ERROR(apply_options(sequence, options, position.value));
   if (const SequenceOption* owner = find_option(options, kOwnedBy))
     CO_RETURN_IF_ERROR(co_await set_owning_column(environment, editor, owner->names));
