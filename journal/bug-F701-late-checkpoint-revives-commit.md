@@ -15,8 +15,9 @@ lease that a server has read saves the request, but a server that lags behind a 
 simulator got the fault first: with half of the writes of `checkpoint` late, the unchanged protocol failed in 28 of 750 seeds.
 
 **Cost.** Each read of the end of the log also reads `lease`, concurrently: one more request for a `latest` read or a poll, and no further round trip.
-A server without a stream polls every 34 ms per server instead of 27 ms. The first slot after a takeover from an expired lease waits for one more
-write.
+A server without a stream polls every 34 ms per server instead of 27 ms. A takeover is not slower: the renewal runs beside the write of `checkpoint`,
+and a standby starts no poll of the log just before it takes over. With the renewal after that write, 2 of 30 simulated takeovers exceeded their limit
+of 4 s.
 
 **Test.** `tests/faults/test_late_checkpoint.py::test_outcomes_stay_true_after_a_late_slot_and_a_late_checkpoint`,
 `tests/unit/simulator/replaced_slot_test.cpp`, `tests/unit/backup/late_write_test.cpp`, `models/replacement.pml`.

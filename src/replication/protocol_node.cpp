@@ -230,6 +230,8 @@ void ProtocolNode::poll_store() {
   if (!heartbeat_time_) server_count_ = std::min(server_count_ + 1, kMaxAssumedServerCount);
   effects_.read_object(kLeaseKey, std::bind_front(&ProtocolNode::follow_lease_holder, this));
   if (is_caught_up_ && effects_.get_time() < earliest_log_read_) return wait_for_next_poll();
+  // The takeover's own pass would have to wait for this one.
+  if (is_takeover_imminent() && !staleness_tracker_.is_log_read_due()) return wait_for_next_poll();
   const SlotIndex first_slot = log_.get_state().next_slot;
   const LogReader::Callback finish_poll = [=, this](const Status& status) {
     // A checkpoint stands in for any further slots.
