@@ -126,10 +126,8 @@ def test_lost_merged_segment_is_replaced(start_cluster):
     database = copy_objects(cluster, "copy", omit_key(objects, lost_key))
     accept_newest_point(database)
     with database.connect("candidate", *options) as connection:
-        connection.execute("ALTER TABLE customers PURGE HISTORY")
         wait_until(lambda: database.run_offline_command("verify").returncode == 0)
         lookup = connection.execute("SELECT id FROM lines WHERE reference = md5('77')")
         assert lookup.fetchall() == [(77,)]
         connection.execute("TRUNCATE lines")
-        connection.execute("ALTER TABLE lines PURGE HISTORY")
     parse_report(back_up(cluster, database).run_offline_command("verify"))
