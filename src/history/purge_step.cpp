@@ -185,9 +185,12 @@ class PurgePlanner {
     CO_ASSIGN_OR_RETURN(const auto stored, decode_table_version(version_bytes.get_view()));
     const auto is_named = [this](const ObjectId& id) { return named_objects_.is_marked(id); };
     for (const MergedSegmentReference& reference : stored.version.merged_segments) {
-      CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await load_object(reference.object));
-      CO_ASSIGN_OR_RETURN(const MergedSegment merged, decode_merged_segment(bytes.get_view()));
-      if (!is_table_purged && std::ranges::none_of(merged.source_ids, is_named)) continue;
+      // The sources of a lost segment are unknown.
+      if (!is_table_purged && !state_.lost_objects->contains(reference.object.id)) {
+        CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await load_object(reference.object));
+        CO_ASSIGN_OR_RETURN(const MergedSegment merged, decode_merged_segment(bytes.get_view()));
+        if (std::ranges::none_of(merged.source_ids, is_named)) continue;
+      }
       entries.push_back(entry);
       break;
     }

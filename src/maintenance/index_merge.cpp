@@ -282,7 +282,14 @@ Task<Result<std::unique_ptr<TableStep>>> make_repair_step(ObjectCache& cache,
     const auto segment =
         co_await load_merged_segment(cache, reference.object, RequestClass::kCollection);
     if (segment) continue;
-    if (!is_object_damage(segment.error())) co_return std::unexpected(segment.error());
+    // The cache reports every failed read as a serialization failure.
+    const Extent extent = reference.object.get_extent();
+    const ByteRange range{0, extent.size};
+    const Result<SharedBytes> bytes = co_await cache.get_local_reader().read_unverified_range(
+        extent.object, range, RequestClass::kCollection, table.table_id);
+    const Status status = bytes.and_then(
+        [&](const SharedBytes& stored) { return verify_extent(extent, stored.get_view()); });
+    if (status || !is_object_damage(status.error())) co_return std::unexpected(segment.error());
     auto step = std::make_unique<MergeStep>(table, reference.column, limits);
     step->release_segment(reference.object);
     co_return step;

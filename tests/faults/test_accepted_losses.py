@@ -22,8 +22,7 @@ def list_blocks(objects, column_name):
     return sorted(
         key
         for key, body in objects.items()
-        if key.endswith(".parquet")
-        and column_name.encode() in body
+        if key.endswith(".parquet") and column_name.encode() in body
     )
 
 

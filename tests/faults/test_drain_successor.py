@@ -7,7 +7,9 @@ from support.statements import expect_error
 from support.waiting import wait_until
 
 
-@pytest.mark.parametrize("options", [["--disk-cache=0"], ["--disk-cache=32MiB", "--warm-cache=false"]])
+@pytest.mark.parametrize(
+    "options", [["--disk-cache=0"], ["--disk-cache=32MiB", "--warm-cache=false"]]
+)
 def test_drain_is_refused_unless_another_replica_can_fill(start_deployment, options):
     deployment = start_deployment(LONG_LEASE, "--disk-cache=32MiB", candidates=1, replicas=1)
     create_lines(deployment, month_count=2)

@@ -109,7 +109,11 @@ class HistoryFaultInjector {
   void delete_slot() {
     stop_servers();
     Bucket bucket = environment_.bucket;
-    const SlotIndex first_slot = checker_.get_checkpoint_slot();
+    SlotIndex first_slot = checker_.get_checkpoint_slot();
+    // `lease` can name the checkpoint of a contested slot before `checkpoint` does.
+    if (const auto lease =
+            decode_log_object<proto::Lease>(environment_.bucket[std::string(kLeaseKey)].bytes))
+      first_slot = std::max(first_slot, lease->checkpoint().next_slot());
     if (checker_.get_slot_count() < first_slot + 2) return;
     bucket.erase(format_slot_key(
         first_slot + scheduler_.draw_index(checker_.get_slot_count() - first_slot - 1)));
