@@ -29,10 +29,13 @@ struct VerificationReport {
   std::set<Epoch> epochs_without_fence;
   /// The tables with a missing or damaged object.
   std::set<TableId> damaged_tables;
-  /// Those of them whose version or partition map is affected, which no statement can even drop.
+  /// Those of them that no statement can even drop: the counters of the sequences, and each table
+  /// whose version or partition map is affected.
   std::set<TableId> lost_tables;
   /// Each missing or damaged object, with its table.
   std::map<ObjectId, TableId> damaged_objects;
+  /// The same without their tables, and also those of the history.
+  std::set<ObjectId> reported_objects;
   /// The objects of which `find_missing_objects` checked only the size.
   std::size_t unverified_count = 0;
   /// The listed objects that the log has recorded as garbage.
