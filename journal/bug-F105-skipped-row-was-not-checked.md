@@ -12,8 +12,8 @@
 **Fix.** `DO UPDATE` locks the row (F104). `DO NOTHING` awaits the writers of the rows that it has met, one at a time and without keeping a lock, and then checks the history of writes.
 A writer marks each changed row with a `kRowChange` lock, because its key lock looks like that of `FOR UPDATE`, which PostgreSQL does not await here. A partition without another writer is checked as a whole.
 
-Under READ COMMITTED only the first run waits. Later runs hold nothing that would guarantee progress, and their result is that of their position.
+Under READ COMMITTED only the first three runs wait (H406). Later runs hold nothing that would guarantee progress, and their result is that of their position.
 
 **Rejected.** `FOR SHARE` until the end of the statement blocks behind `FOR UPDATE`, deadlocks with a writer of two rows, and locks whole partitions for a large replayed load.
 
-**Cost.** One more lock for each updated or deleted row. `DO NOTHING` waits where PostgreSQL does, and also for an exclusive lock of the partition.
+**Cost.** One more lock for each updated or deleted row. `DO NOTHING` waits where PostgreSQL does, and also for a large `UPDATE` or `DELETE` of the partition.

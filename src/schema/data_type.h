@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "schema/user_type_pointer.h"
+
 namespace fenceline {
 
 /// Each value is PostgreSQL's type OID.
@@ -59,8 +61,6 @@ inline constexpr std::size_t kUuidSize = 16;
 /// In bytes. As in PostgreSQL, a longer identifier is truncated.
 inline constexpr std::size_t kMaxNameSize = 63;
 
-struct UserType;
-
 struct DataType {
   TypeId id = TypeId::kUnknown;
   /// numeric(p,s) holds the value times 10^s: an integer up to p = 18, a wide integer up to 38.
@@ -73,7 +73,7 @@ struct DataType {
   /// The n of varchar(n) or char(n), or 0 without a limit.
   std::uint32_t max_length = 0;
   /// For kEnum. Null within DuckDB, where any text is a label.
-  const UserType* enum_type = nullptr;
+  UserTypePointer enum_type;
 
   PhysicalType get_physical_type() const;
   friend bool operator==(const DataType&, const DataType&) = default;

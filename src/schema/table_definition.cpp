@@ -36,7 +36,7 @@ Result<std::vector<ColumnId>> decode_column_ids(const ColumnIdList& list,
 }
 
 void encode_user_type(const UserType& type, proto::UserType& message);
-Result<const UserType*> decode_user_type(const proto::UserType& message);
+Result<UserTypePointer> decode_user_type(const proto::UserType& message);
 
 void encode_column(const ColumnDefinition& column, proto::ColumnDefinition& message) {
   message.set_id(column.id.value);
@@ -68,7 +68,7 @@ Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message,
     type = {.id = TypeId::kEnum, .is_array = message.type_oid() != message.enum_type().oid()};
     ASSIGN_OR_RETURN(type.enum_type, decode_user_type(message.enum_type()));
   }
-  const UserType* domain = nullptr;
+  UserTypePointer domain;
   if (message.domain().has_base()) {
     ASSIGN_OR_RETURN(domain, decode_user_type(message.domain()));
   }
@@ -116,7 +116,24 @@ void encode_user_type(const UserType& type, proto::UserType& message) {
   for (const CheckDefinition& check : type.checks) encode_check(check, *message.add_checks());
 }
 
-Result<const UserType*> decode_user_type(const proto::UserType& message) {
+struct InternedTypes {
+  std::mutex mutex;
+  /// By `make_intern_key`.
+  std::unordered_map<std::string, UserType> types;
+};
+
+InternedTypes& get_interned_types() {
+  static absl::NoDestructor<InternedTypes> interned;
+  return *interned;
+}
+
+std::string make_intern_key(const UserType& type) {
+  proto::UserType message;
+  encode_user_type(type, message);
+  return message.SerializeAsString();
+}
+
+Result<UserTypePointer> decode_user_type(const proto::UserType& message) {
   UserType type{message.oid(),
                 {message.schema(), message.name()},
                 {message.labels().begin(), message.labels().end()}};
@@ -280,14 +297,30 @@ std::vector<std::string> TableDefinition::get_column_names(const std::vector<Col
   return names;
 }
 
-const UserType* intern_user_type(UserType type) {
-  static absl::NoDestructor<std::mutex> mutex;
-  static absl::NoDestructor<std::unordered_map<std::string, UserType>> types;
-  proto::UserType message;
-  encode_user_type(type, message);
-  std::string key = message.SerializeAsString();
-  const std::scoped_lock lock(*mutex);
-  return &types->try_emplace(std::move(key), std::move(type)).first->second;
+UserTypePointer intern_user_type(UserType type) {
+  std::string key = make_intern_key(type);
+  InternedTypes& interned = get_interned_types();
+  const std::scoped_lock lock(interned.mutex);
+  const auto [entry, is_new] = interned.types.try_emplace(std::move(key), std::move(type));
+  if (is_new) entry->second.reference_count.value = 0;
+  return &entry->second;
+}
+
+void UserTypePointer::add_reference(const UserType& type) noexcept {
+  type.reference_count.value.fetch_add(1, std::memory_order_relaxed);
+}
+
+void UserTypePointer::remove_reference(const UserType& type) noexcept {
+  std::atomic<std::size_t>& count = type.reference_count.value;
+  for (std::size_t expected = count; expected > 1;) {
+    if (count.compare_exchange_weak(expected, expected - 1)) return;
+  }
+  // The last reference ends under the mutex, because `intern_user_type` can add another.
+  InternedTypes& interned = get_interned_types();
+  // It is destroyed without the mutex, because a domain refers to other types.
+  decltype(interned.types)::node_type entry;
+  const std::scoped_lock lock(interned.mutex);
+  if (--count == 0) entry = interned.types.extract(make_intern_key(type));
 }
 
 void encode_definition(const TableDefinition& definition, proto::TableDefinition& message) {

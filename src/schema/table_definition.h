@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
@@ -52,7 +53,7 @@ struct ColumnDefinition {
   std::string not_null_name;
   std::string comment;
   /// Null unless the column is declared with a domain. `type` is then the base type.
-  const UserType* domain = nullptr;
+  UserTypePointer domain;
   /// For a stored generated column, SQL text in which `$n` stands for `generation_columns[n - 1]`.
   std::string generation_expression;
   std::vector<ColumnId> generation_columns;
@@ -236,7 +237,7 @@ struct TableDefinition {
   /// Whether a partition holds the rows that fit no other, so that partitions are not ordered.
   bool has_default_partition = false;
   /// Set if this relation is an enum type or a domain, which has no columns.
-  const UserType* user_type = nullptr;
+  UserTypePointer user_type;
   /// Set if this relation is a view, which stores no rows.
   std::optional<ViewDefinition> view;
   /// In the order of their creation, which is that of their checks.
@@ -266,11 +267,20 @@ struct UserType {
   std::optional<ColumnDefinition> base;
   /// For a domain, sorted by name. `$1` stands for VALUE.
   std::vector<CheckDefinition> checks;
+
+  /// That of `UserTypePointer`. It is 1 for a new object or a copy, which its creator owns.
+  struct ReferenceCount {
+    ReferenceCount() = default;
+    ReferenceCount(const ReferenceCount&) noexcept {}
+    ReferenceCount& operator=(const ReferenceCount&) = delete;
+
+    mutable std::atomic<std::size_t> value = 1;
+  } reference_count;
 };
 
-/// Returns the only copy of `type`, which lives as long as the process, so that `DataType` stays
-/// trivially copyable and equal types have equal addresses. Thread-safe.
-const UserType* intern_user_type(UserType type);
+/// Returns the only copy of `type`, so that equal types have equal addresses. It is freed with its
+/// last `UserTypePointer`. Thread-safe.
+UserTypePointer intern_user_type(UserType type);
 
 void encode_definition(const TableDefinition& definition, proto::TableDefinition& message);
 /// Errors: kCorruptData if `message` is inconsistent.

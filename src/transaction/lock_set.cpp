@@ -15,12 +15,27 @@ Task<Status> LockSet::acquire_lock(LockTarget target, LockMode mode, LockWaitPol
     const InactiveMemoryScope scope(MemoryAccountScope::get_current_account());
     CO_RETURN_IF_ERROR(co_await table_.acquire_lock(owner_, target, mode, limits_, is_yielding));
   }
+  add_lock(std::move(target), mode);
+  co_return Status();
+}
+
+Task<Status> LockSet::acquire_lock_within(LockTarget target, LockMode mode, Duration timeout) {
+  if (holds_lock(target, mode)) co_return Status();
+  WaitLimits limits = limits_;
+  if (limits.lock_timeout == Duration::zero() || timeout < limits.lock_timeout)
+    limits.lock_timeout = timeout;
+  const InactiveMemoryScope scope(MemoryAccountScope::get_current_account());
+  CO_RETURN_IF_ERROR(co_await table_.acquire_lock(owner_, target, mode, limits));
+  add_lock(std::move(target), mode);
+  co_return Status();
+}
+
+void LockSet::add_lock(LockTarget target, LockMode mode) {
   const bool is_row_lock = target.kind == LockKind::kPartition || target.kind == LockKind::kKey ||
                            target.kind == LockKind::kRowChange;
   const auto lock = modes_.try_emplace(std::move(target)).first;
   lock->second |= make_mode_set(mode);
   if (is_row_lock) row_locks_.emplace_back(lock, mode);
-  co_return Status();
 }
 
 bool LockSet::holds_lock(const LockTarget& target, LockMode mode) const {

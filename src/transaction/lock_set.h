@@ -28,6 +28,8 @@ class LockSet {
   /// Errors: those of `LockTable::acquire_lock`.
   Task<Status> acquire_lock(LockTarget target, LockMode mode,
                             LockWaitPolicy policy = LockWaitPolicy::kWait);
+  /// Like `acquire_lock` for a row lock, with `timeout` in place of a longer lock_timeout.
+  Task<Status> acquire_lock_within(LockTarget target, LockMode mode, Duration timeout);
   bool holds_lock(const LockTarget& target, LockMode mode) const;
   /// Whether `acquire_lock` would not wait.
   bool is_available(const LockTarget& target, LockMode mode) const {
@@ -60,6 +62,7 @@ class LockSet {
  private:
   using ModeMap = std::map<LockTarget, LockModeSet>;
 
+  void add_lock(LockTarget target, LockMode mode);
   void release_modes(ModeMap::value_type& lock, LockModeSet modes);
   void release_row_lock(ModeMap::iterator lock, LockMode mode);
 

@@ -373,6 +373,10 @@ Task<Status> RowChanges::finish() {
     if (partitions_.empty()) co_return Status();
   }
   CO_RETURN_IF_ERROR(co_await open_partitions());
+  for (const std::size_t index : std::views::keys(deleted_rows_)) {
+    CO_RETURN_IF_ERROR(co_await transaction_.get_row_locker().mark_changed_partition(
+        entry_.id, static_cast<std::uint32_t>(index)));
+  }
   Task<Status> writing = sorter_ ? write_sorted_rows() : write_last_rows();
   CO_RETURN_IF_ERROR(co_await std::move(writing));
   const auto remaining = std::views::keys(deleted_rows_);

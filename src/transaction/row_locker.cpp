@@ -6,6 +6,12 @@
 namespace fenceline {
 namespace {
 
+/// After this many restarts, a statement stops relying on chance.
+constexpr std::size_t kMaxPlainRestartCount = 3;
+/// The mode in which `exclude_writers` locks a partition. Nothing else uses it there.
+constexpr LockMode kExclusionMode = LockMode::kShareRowExclusive;
+constexpr Duration kMinExclusionTimeout = std::chrono::milliseconds(10);
+
 std::unexpected<Error> make_busy_row_error(const OpenTable& table) {
   return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
                     table.current->entry.name.name);
@@ -26,6 +32,11 @@ LockTarget make_key_target(const OpenTable& table, EncodedKey key) {
 
 LockTarget make_row_change_target(const OpenTable& table, EncodedKey key) {
   return {LockKind::kRowChange, table.current->entry.name, std::move(key)};
+}
+
+/// Stands for all rows of a partition. If it equals that of a key, a statement waits needlessly.
+LockTarget make_partition_change_target(const OpenTable& table, std::size_t index) {
+  return make_row_change_target(table, "partition " + make_partition_target(table, index).element);
 }
 
 /// The write that is recorded for an UPDATE of a key. No row has the empty key.
@@ -73,10 +84,54 @@ void RowLocker::begin_statement(bool may_read_proposals, std::function<void()> d
 
 bool RowLocker::take_restart() {
   if (!std::exchange(statement_.needs_restart, false)) return false;
-  statement_.has_restarted = true;
+  ++statement_.restart_count;
+  statement_.has_changed_awaited_row = false;
+  const TimePoint start_time = std::exchange(statement_.run_start_time, Clock::now());
+  statement_.shortest_run_duration =
+      std::min(statement_.shortest_run_duration, statement_.run_start_time - start_time);
   statement_.inherited_lock_count = locks_.get_row_lock_count();
   statement_.requested_locks.clear();
   return true;
+}
+
+void RowLocker::release_inherited_locks(
+    absl::FunctionRef<bool(const LockTarget&, LockMode)> is_released) {
+  statement_.inherited_lock_count -= locks_.release_row_locks_if(
+      statement_.initial_lock_count, statement_.inherited_lock_count, is_released);
+}
+
+void RowLocker::release_unrequested_locks() {
+  release_inherited_locks([&](const LockTarget& target, LockMode mode) {
+    return !statement_.requested_locks.contains({target, mode});
+  });
+}
+
+Task<Status> RowLocker::exclude_writers() {
+  // With the row locks of earlier statements, the wait can make another transaction deadlock.
+  if (statement_.restart_count <
+      kMaxPlainRestartCount * (statement_.initial_lock_count > 0 ? 2 : 1))
+    co_return Status();
+  const Duration timeout = std::max(statement_.shortest_run_duration, kMinExclusionTimeout);
+  for (const LockTarget& partition : statement_.contended_partitions) {
+    Status status = co_await locks_.acquire_lock(partition, kExclusionMode, LockWaitPolicy::kFail);
+    if (!status) {
+      release_inherited_locks([&](const LockTarget& target, LockMode mode) {
+        return mode != kExclusionMode || target > partition;
+      });
+      statement_.found_rows.reset();
+      status = co_await locks_.acquire_lock_within(partition, kExclusionMode, timeout);
+    }
+    statement_.inherited_lock_count = locks_.get_row_lock_count();
+    if (!status && status.error().code == ErrorCode::kQueryCanceled) co_return status;
+    if (!status) break;
+  }
+  statement_.run_start_time = Clock::now();
+  co_return Status();
+}
+
+void RowLocker::admit_writers() {
+  if (statement_.restart_count < kMaxPlainRestartCount) return;
+  release_inherited_locks([](const LockTarget&, LockMode mode) { return mode == kExclusionMode; });
 }
 
 ReadPosition RowLocker::get_read_position(const OpenTable& table) const {
@@ -115,17 +170,14 @@ Task<Status> RowLocker::acquire_lock(const LockUse& lock, LockWaitPolicy policy)
     const Status status =
         co_await locks_.acquire_lock(lock.target, lock.mode, LockWaitPolicy::kFail);
     if (status || policy != LockWaitPolicy::kWait) co_return status;
-    statement_.inherited_lock_count -=
-        locks_.release_row_locks_if(statement_.initial_lock_count, statement_.inherited_lock_count,
-                                    [&](const LockTarget& target, LockMode mode) {
-                                      return !statement_.requested_locks.contains({target, mode});
-                                    });
+    release_unrequested_locks();
   }
   co_return co_await locks_.acquire_lock(lock.target, lock.mode, policy);
 }
 
 Task<Status> RowLocker::wait_for_holders(LockUse lock) {
   if (locks_.is_available(lock.target, lock.mode)) co_return Status();
+  release_unrequested_locks();
   const std::size_t held_count = locks_.get_row_lock_count();
   const Status status = co_await locks_.acquire_lock(std::move(lock.target), lock.mode);
   locks_.release_row_locks(held_count);
@@ -163,7 +215,7 @@ Task<Result<bool>> RowLocker::acquire_locks(const OpenTable& table, std::vector<
     // Nobody has written under a lock that is older than the position of this run.
     if (change == UnreadChange::kPossible && !pinned_snapshot_)
       change = find_unread_change(table, select_new_locks(locks));
-    const bool skips_changes = policy == LockWaitPolicy::kSkip && statement_.has_restarted;
+    const bool skips_changes = policy == LockWaitPolicy::kSkip && statement_.restart_count > 0;
     if (change != UnreadChange::kCertain || !skips_changes) co_return change != UnreadChange::kNone;
     status = make_busy_row_error(table);
   }
@@ -213,6 +265,9 @@ Task<Status> RowLocker::lock_keys(TableId table_id, std::span<const KeyLock> key
   }
 
   const std::unexpected<Error> conflict = report_conflict(table);
+  if (policy == LockWaitPolicy::kWait) {
+    for (const LockUse& lock : partition_locks) statement_.contended_partitions.insert(lock.target);
+  }
   // A write of a whole partition or table does not record whether it has changed keys.
   partition_locks.push_back({make_table_target(table), LockMode::kRowShare});
   partition_locks.push_back(make_key_change_marker(table));
@@ -224,9 +279,17 @@ Task<Status> RowLocker::lock_keys(TableId table_id, std::span<const KeyLock> key
   co_return conflict;
 }
 
+Task<Status> RowLocker::mark_changed_partition(TableId table_id, std::uint32_t partition) {
+  const OpenTable& table = write_set_.get_table(table_id);
+  if (!table.shared) co_return Status();
+  const LockUse lock{make_partition_change_target(table, partition), LockMode::kRowExclusive};
+  co_return co_await acquire_lock(lock, LockWaitPolicy::kWait);
+}
+
 bool RowLocker::may_have_row_writers(TableId table_id, std::uint32_t partition) const {
   const OpenTable& table = write_set_.get_table(table_id);
-  if (statement_.has_restarted || table.owns_partition(partition)) return false;
+  if (statement_.restart_count >= kMaxPlainRestartCount || table.owns_partition(partition))
+    return false;
   const std::array<LockUse, 2> locks{{{make_partition_target(table, partition), LockMode::kShared},
                                       {make_table_target(table), LockMode::kRowShare}}};
   // A writer is in the history before it releases its lock.
@@ -235,7 +298,7 @@ bool RowLocker::may_have_row_writers(TableId table_id, std::uint32_t partition) 
 }
 
 Task<Status> RowLocker::wait_for_row_writers(TableId table_id, std::span<const RowKey> keys) {
-  if (statement_.has_restarted) co_return Status();
+  if (statement_.restart_count >= kMaxPlainRestartCount) co_return Status();
   const OpenTable& table = write_set_.get_table(table_id);
   std::set<std::uint32_t> partitions;
   // The writes that conflict with these locks count as changes.
@@ -246,7 +309,8 @@ Task<Status> RowLocker::wait_for_row_writers(TableId table_id, std::span<const R
       continue;
     if (partitions.insert(key.partition).second) {
       locks.push_back({make_partition_target(table, key.partition), LockMode::kRowShare});
-      CO_RETURN_IF_ERROR(co_await wait_for_holders(locks.back()));
+      const LockUse lock{make_partition_change_target(table, key.partition), LockMode::kShared};
+      CO_RETURN_IF_ERROR(co_await wait_for_holders(lock));
     }
     if (!has_primary_key(table)) continue;
     const LockUse change_lock{make_row_change_target(table, key.key), LockMode::kShared};
@@ -257,8 +321,13 @@ Task<Status> RowLocker::wait_for_row_writers(TableId table_id, std::span<const R
   locks.push_back({make_table_target(table), LockMode::kRowShare});
   CO_RETURN_IF_ERROR(co_await wait_for_proposals(table, locks, LockWaitPolicy::kWait));
   CO_RETURN_IF_ERROR(locks_.check_validity());
-  if (find_unread_change(table, locks) == UnreadChange::kNone) co_return Status();
-  co_return report_conflict(table);
+  statement_.has_changed_awaited_row |= find_unread_change(table, locks) != UnreadChange::kNone;
+  co_return Status();
+}
+
+Status RowLocker::check_awaited_rows(TableId table) {
+  if (!statement_.has_changed_awaited_row) return {};
+  return report_conflict(write_set_.get_table(table));
 }
 
 Task<Status> RowLocker::lock_partitions(TableId table_id, std::span<const std::uint32_t> partitions,

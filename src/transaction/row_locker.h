@@ -47,6 +47,12 @@ class RowLocker {
   void begin_statement(bool may_read_proposals, std::function<void()> discard_effects = {});
   /// Returns whether the statement must run again, and then begins that run.
   bool take_restart();
+  /// Follows `take_restart`, before the run takes its snapshot. Inherited locks do not protect the
+  /// rows that are new to a run. So after several restarts, this tries to exclude the other writers
+  /// of the contended partitions, for at most the duration of a run. Errors: kQueryCanceled.
+  Task<Status> exclude_writers();
+  /// Ends that exclusion, once a run has locked its rows.
+  void admit_writers();
   /// Precedes a further run that the statement starts by itself.
   void discard_run_effects() const {
     if (statement_.discard_effects) statement_.discard_effects();
@@ -71,10 +77,15 @@ class RowLocker {
   Task<Result<bool>> try_lock_partitions(TableId table, std::span<const std::uint32_t> partitions);
   bool holds_keys(TableId table, std::uint32_t partition) const;
 
+  /// Declares that the statement updates or deletes rows of `partition`, which it has locked.
+  Task<Status> mark_changed_partition(TableId table, std::uint32_t partition);
   /// For the rows because of which ON CONFLICT DO NOTHING skips others. Awaits the transactions
-  /// that have changed them, keeps no lock, and reports a conflict if a row may be gone or, under
-  /// REPEATABLE READ, has changed. Has no effect after a restart: that run precedes the writers.
+  /// that have changed them, and keeps no lock. Has no effect after several restarts: that run
+  /// precedes the writers.
   Task<Status> wait_for_row_writers(TableId table, std::span<const RowKey> keys);
+  /// Follows the last `wait_for_row_writers` of a run. Reports a conflict if one of the rows may be
+  /// gone or, under REPEATABLE READ, has changed.
+  [[nodiscard]] Status check_awaited_rows(TableId table);
   /// Returns false only if `wait_for_row_writers` has no effect for any row of `partition`.
   bool may_have_row_writers(TableId table, std::uint32_t partition) const;
 
@@ -91,7 +102,12 @@ class RowLocker {
     /// The requests of the current run, if it has inherited locks.
     std::set<std::pair<LockTarget, LockMode>> requested_locks;
     bool needs_restart = false;
-    bool has_restarted = false;
+    std::size_t restart_count = 0;
+    bool has_changed_awaited_row = false;
+    TimePoint run_start_time = Clock::now();
+    Duration shortest_run_duration = Duration::max();
+    /// Those in which a run has found a changed key.
+    std::set<LockTarget> contended_partitions;
     std::optional<std::vector<RowKey>> found_rows;
   };
 
@@ -99,6 +115,9 @@ class RowLocker {
   enum class UnreadChange : std::uint8_t { kNone, kPossible, kCertain };
 
   Task<Status> acquire_lock(const LockUse& lock, LockWaitPolicy policy);
+  void release_inherited_locks(absl::FunctionRef<bool(const LockTarget&, LockMode)> is_released);
+  /// Precedes each wait.
+  void release_unrequested_locks();
   /// Acquires `lock` only if that waits, and releases it at once.
   Task<Status> wait_for_holders(LockUse lock);
   /// Returns whether rows under `locks` or `table_mode` have changed since they were read. After

@@ -30,7 +30,7 @@ Task<Result<TableState>> TableAccess::load_state(TableId table,
   const TableEntry* entry = snapshot->find_table(table);
   // The leader of a shared commit has no lock on the tables of a member, which can have left.
   if (entry == nullptr) co_return make_failed_predecessor_error();
-  // A proposal of an earlier term can still await its decision.
+  // A commit with an unknown outcome can have appeared before a proposal, which then must fail.
   if (proposed && proposed->entry.definition_version != entry->definition_version)
     co_return make_failed_predecessor_error();
   if (proposed) co_return *std::move(proposed);

@@ -240,3 +240,20 @@ def test_concurrent_index_is_defined_beside_overlapping_writers(sessions):
     wait_until(replace_holder)
     first.execute("COMMIT")
     build.result()
+
+
+@pytest.mark.parametrize(
+    "limits",
+    [
+        "OFFSET 1",
+        "LIMIT 1 OFFSET 1",
+        "OFFSET (SELECT 1)",
+        "OFFSET 5",
+        "LIMIT 0 OFFSET 1",
+        "OFFSET NULL",
+        "OFFSET -1",
+    ],
+)
+def test_rows_before_the_offset_are_locked(cluster, postgres, limits):
+    script = f"0 SELECT * FROM t ORDER BY id {limits} FOR UPDATE | 1 DELETE FROM t WHERE id = 2"
+    compare_script((cluster, postgres), DEFAULT_SETUP, script)

@@ -268,6 +268,33 @@ def test_skip_locked_gets_a_row_behind_a_moving_head(sessions):
     assert (run_count, future.result().fetchall()) == (3, [(4,)])
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT id FROM t, (SELECT {wait}::text AS text) w WHERE text = ''
+            ORDER BY id LIMIT 1 FOR UPDATE OF t""",
+        "UPDATE t SET v = length({wait}::text) WHERE id = (SELECT min(id) FROM t)",
+    ],
+    ids=["for_update", "update"],
+)
+def test_statement_ends_although_each_run_finds_another_changed_row(sessions, sql):
+    sessions.monitor.execute("INSERT INTO t SELECT g, 1 FROM generate_series(4, 100) g")
+    rival = sessions.connect()
+    deletions = []
+
+    def delete_head(number):
+        delete = f"DELETE FROM t WHERE id = {number + (number == 4)}"
+        if number < 4:
+            rival.execute(delete)
+        else:
+            deletions.append(sessions.start_blocked_statement(rival, delete))
+
+    run_count, future = count_runs(sessions, f"BEGIN; {sql}", delete_head)
+    future.result()
+    # The transaction is still open, but keeps only the locks of its rows.
+    assert (run_count, deletions[0].result().rowcount) == (4, 1)
+
+
 def insert_many_keys(connection, table, number):
     """Exceeds the capacity of the history of writes."""
     for first in range(number * 260_000, (number + 1) * 260_000, 2000):

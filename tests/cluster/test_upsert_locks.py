@@ -2,8 +2,10 @@
 
 import pytest
 from support.cluster import Cluster
+from support.compared_sessions import Sessions
 from support.interleavings import compare_transactions, parse_steps, replay_steps
 from support.statements import expect_error
+from support.waiting import wait_until
 
 SETUP = """DROP TABLE IF EXISTS t; CREATE TABLE t (id int {}, v int CHECK (v >= 0), code int {});
     INSERT INTO t SELECT g, 10, g FROM generate_series(1, {}) g"""
@@ -67,6 +69,11 @@ SCRIPTS = {
             "skip_keeps_no_lock": f"0 {SKIP} | 1 DELETE FROM t",
         }.items()
     },
+    "skip_passes_load": (
+        "one_key",
+        f"0 INSERT INTO t SELECT generate_series(10, 3000) | 1 {SKIP}",
+    ),
+    "skip_awaits_large_update": ("large", f"0 UPDATE t SET v = 3 | 1 {SKIP}"),
     "keyless_skip_passes_insert": ("keyless", f"0 INSERT INTO t VALUES (4) | 1 {SKIP}"),
     "many_skips_pass_insert": ("large", f"0 INSERT INTO t VALUES (0) | 1 {COPY_ALL} DO NOTHING"),
 }
@@ -101,6 +108,36 @@ def test_row_is_inserted_after_a_concurrent_deletion(cluster, postgres, table, a
         (1, upsert, {1: "40001"}),
     ]
     replay_steps(cluster, TABLES[table], record)
+
+
+@pytest.mark.parametrize(
+    ("setup", "rows"),
+    [
+        (TABLES["two_keys"], "(1, 5, 7), (8, 5, 2)"),
+        (
+            """DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
+            CREATE TABLE t_1 PARTITION OF t FOR VALUES IN (1);
+            CREATE TABLE t_2 PARTITION OF t FOR VALUES IN (2); INSERT INTO t VALUES (1), (2)""",
+            "(1), (2)",
+        ),
+    ],
+    ids=["keys", "partitions"],
+)
+def test_skip_awaits_the_writers_of_each_partition_and_key(cluster, setup, rows):
+    with Sessions(cluster) as sessions:
+        sessions.monitor.execute(setup)
+        first, second, inserter = (sessions.connect() for _ in range(3))
+        first.execute("BEGIN; DELETE FROM t WHERE id = 1")
+        second.execute("BEGIN; DELETE FROM t WHERE id = 2")
+        sql = f"INSERT INTO t VALUES {rows} ON CONFLICT DO NOTHING"
+        insert = sessions.start_blocked_statement(inserter, sql)
+        first.execute("COMMIT")
+        blockers = "pg_blocking_pids(pid)"
+        wait_until(
+            lambda: insert.done() or sessions.read_activity(inserter, blockers) == ([second.pid],)
+        )
+        second.execute("COMMIT")
+        assert insert.result().rowcount == 2
 
 
 def test_skipped_row_must_be_within_the_named_partition(cluster):

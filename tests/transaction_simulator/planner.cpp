@@ -20,7 +20,7 @@ std::vector<std::vector<Value>> evaluate_statement(const Statement& statement,
   std::vector<std::vector<Value>> rows;
   for (const auto& [id, key, value] : stored_rows) {
     if (statement.kind == kSelect) rows.push_back({key, value});
-    if (statement.kind == kSelectForUpdate) rows.push_back({key, value, id});
+    if (statement.kind == kSelectForUpdate) rows.push_back({key, value, std::int64_t{0}, id});
     if (key != statement.key) continue;
     if (statement.kind == kUpdate) rows.push_back({id, key, value + statement.value});
     if (statement.kind == kUpdateKey) rows.push_back({id, statement.get_new_key(), value});

@@ -136,7 +136,7 @@ Task<Result<std::string>> qualify_sequence_names(const StatementContext& context
 Task<Status> drop_relations(Environment& environment, std::set<TableId> relations,
                             bool is_cascading) {
   std::map<TableId, TableState> sequences;
-  std::vector<const UserType*> types;
+  std::vector<UserTypePointer> types;
   for (const TableId id : relations) {
     CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(environment.context, id));
     if (const auto& sequence = relation.value().version->definition->sequence) {
@@ -151,7 +151,7 @@ Task<Status> drop_relations(Environment& environment, std::set<TableId> relation
       continue;
     }
     const TableEditor table(environment.get_transaction(), *relation);
-    if (const UserType* type = table.get_definition().user_type) types.push_back(type);
+    if (const UserTypePointer& type = table.get_definition().user_type) types.push_back(type);
     CO_ASSIGN_OR_RETURN(const auto owned, co_await lock_owned_sequences(environment, table));
     for (const TableState& sequence : owned) sequences.emplace(sequence.entry.id, sequence);
     environment.get_transaction().drop_table(id);

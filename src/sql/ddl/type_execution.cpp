@@ -63,7 +63,7 @@ Task<Status> create_type(Environment& environment, const TableName& name, UserTy
 
 Task<Status> add_domain_check(Environment& environment, std::string_view domain_name,
                               UserType& domain, const Constraint& constraint) {
-  const TableDefinition table = define_domain_table(domain);
+  const TableDefinition table = define_domain_table(*intern_user_type(domain));
   CO_ASSIGN_OR_RETURN(
       const CheckDefinition check,
       co_await define_locked_check(environment.context, domain_name, table, constraint.expression));
@@ -148,7 +148,7 @@ Task<Status> execute(Environment& environment, const AlterType& statement) {
   CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_owned_type(environment, statement.name));
   CO_RETURN_IF_ERROR(check_domain(*relation, statement.is_domain));
   TableEditor editor = environment.make_editor(*relation);
-  const UserType* const old_type = editor.get_definition().user_type;
+  const UserTypePointer old_type = editor.get_definition().user_type;
   UserType type = *old_type;
   if (const auto* addition = std::get_if<AddEnumLabel>(&statement.action)) {
     CO_RETURN_IF_ERROR(add_label(environment, type, *addition));
@@ -161,7 +161,7 @@ Task<Status> execute(Environment& environment, const AlterType& statement) {
         co_await apply_action(environment, editor, std::get<SetOwner>(statement.action)));
   }
   editor.finish();
-  const UserType* const new_type = intern_user_type(std::move(type));
+  const UserTypePointer new_type = intern_user_type(std::move(type));
   if (new_type == old_type) co_return Status();
   co_return co_await replace_type_uses(environment, *old_type, *new_type);
 }

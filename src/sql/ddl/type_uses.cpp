@@ -29,7 +29,7 @@ bool has_all_values(const UserType& type, const UserType& former);
 bool has_same_base(const UserType& type, const UserType& former) {
   if (!type.base || !former.base) return type.base == former.base;
   ColumnDefinition base = *former.base;
-  const auto adopt_type = [](const UserType*& nested, const UserType* current) {
+  const auto adopt_type = [](UserTypePointer& nested, const UserType* current) {
     if (nested && current &&
         (nested->oid == current->oid ||
          (nested->name == current->name && has_all_values(*current, *nested))))

@@ -41,7 +41,8 @@ struct TranslatedStatement {
   /// if `has_row_ids`, the `rowid` of each replaced or deleted row, or NULL for a new row;
   /// for INSERT, UPDATE and MERGE, every column of the new row, cast to the column's type;
   /// for MERGE, a BOOLEAN that is false if the row is only deleted;
-  /// then `result_columns`; with `row_lock`, the `rowid` of the locked table.
+  /// then `result_columns`; with `row_lock`, the number of first rows that the caller must lock but
+  /// skip, and the `rowid` of the locked table.
   /// The join of an UPDATE, DELETE or MERGE can repeat a `rowid`.
   std::string duckdb_sql;
   std::vector<DataType> parameter_types;

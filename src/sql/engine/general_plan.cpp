@@ -198,7 +198,7 @@ std::vector<DataType> GeneralPlan::get_output_types() const {
   }
   if (kind_ == QueryKind::kMerge) types.push_back({TypeId::kBoolean});
   for (const ResultColumn& column : statement_.result_columns) types.push_back(column.type);
-  if (statement_.row_lock) types.push_back({TypeId::kBigint});
+  if (statement_.row_lock) types.insert(types.end(), 2, {TypeId::kBigint});
   return types;
 }
 

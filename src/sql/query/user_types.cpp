@@ -18,7 +18,7 @@ struct TypeReplacement {
     replace_in(column.generation_expression);
   }
 
-  void replace_in(const UserType*& type) const {
+  void replace_in(UserTypePointer& type) const {
     if (type != nullptr && type->oid == old_type.oid) {
       type = &new_type;
     } else if (type != nullptr && type->base) {
@@ -81,6 +81,8 @@ std::string replace_type_name(std::string_view expression, const QualifiedName& 
 
 void replace_user_type(TableDefinition& definition, const UserType& old_type,
                        const UserType& new_type) {
+  // `definition` can be its last owner.
+  const UserTypePointer old_owner = &old_type;
   const TypeReplacement replacement{old_type, new_type};
   replacement.replace_in(definition.user_type);
   if (definition.view) replacement.replace_in(definition.view->query);

@@ -283,6 +283,7 @@ Task<Status> QueryPortal::run_write_attempt() {
     if (!plan_->is_blind_insert())
       CO_RETURN_IF_ERROR(co_await update_table_views(context_, get_read_rows()));
     Status status = co_await run_attempt();
+    if (status) locker.admit_writers();
     if (status && !writer_->get_references().statement.is_empty())
       co_return co_await enforce_statement_references(context_,
                                                       session_.transaction.get_constraint_modes());
@@ -291,6 +292,7 @@ Task<Status> QueryPortal::run_write_attempt() {
     writer_->discard_changes_after(*restart_point_);
     locker.discard_run_effects();
     CO_RETURN_IF_ERROR(context_.check_interrupts());
+    CO_RETURN_IF_ERROR(co_await locker.exclude_writers());
     CO_RETURN_IF_ERROR(co_await renew_context(context_));
     const TableDependency target = *plan_->get_write_target();
     CO_RETURN_IF_ERROR(co_await update_plan());

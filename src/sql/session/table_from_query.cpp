@@ -15,9 +15,9 @@ Status remove_position(Status status) {
 }
 
 /// Returns the domain of each result column of the SELECT `query`, or null.
-Task<Result<std::vector<const UserType*>>> list_output_domains(const PlannedQuery& query,
+Task<Result<std::vector<UserTypePointer>>> list_output_domains(const PlannedQuery& query,
                                                                const StatementContext& context) {
-  std::vector<const UserType*> domains(query.get_plan()->get_result_columns().size());
+  std::vector<UserTypePointer> domains(query.get_plan()->get_result_columns().size());
   const auto has_domain = [](const TableDependency& table) {
     return table.definition->user_type != nullptr ||
            std::ranges::any_of(table.definition->columns, [](const ColumnDefinition& column) {

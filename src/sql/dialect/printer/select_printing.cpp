@@ -399,7 +399,14 @@ PrintedQuery SelectPrinter::assemble_query(std::vector<SortKey> input_order, Que
   PrintedQuery result{
       .columns = {outputs_.begin(), outputs_.begin() + std::ssize(query_.get_columns())},
       .needs_sort = needs_sort_ && !sorts_rows && !is_in_order};
-  if (locked_source_) result.columns.push_back(printer_.sources[*locked_source_].columns.back());
+  // As in PostgreSQL, the rows that OFFSET skips are locked too, so the caller skips them.
+  const bool keeps_skipped_rows = locked_source_ && !query_.keeps_ties;
+  if (locked_source_) {
+    const std::string offset = print_row_count(keeps_skipped_rows ? query_.offset : nullptr,
+                                               "OFFSET", ErrorCode::kInvalidRowCountInOffset);
+    result.columns.push_back(make_duckdb_cast(fmt::format("coalesce({}, 0)", offset), kBigintType));
+    result.columns.push_back(printer_.sources[*locked_source_].columns.back());
+  }
   std::string select_list = print_distinct() + format_select_list(result.columns);
   std::size_t column_count = std::max<std::size_t>(query_.column_count, 1);
   for (std::size_t index = 0; use == QueryUse::kOrderedRows && index < keys.size(); ++index) {
@@ -411,7 +418,8 @@ PrintedQuery SelectPrinter::assemble_query(std::vector<SortKey> input_order, Que
       result.order.push_back({column_count++, key.is_descending, key.has_nulls_first});
     }
   }
-  const std::string limits = print_limits(sorts_rows ? format_order_by(keys) : "");
+  const std::string limits =
+      print_limits(sorts_rows ? format_order_by(keys) : "", keeps_skipped_rows);
   result.sql = fmt::format("SELECT {}{}{}", select_list, level_.clauses, limits);
   return result;
 }

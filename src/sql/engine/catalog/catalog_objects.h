@@ -58,7 +58,7 @@ class ViewRowCache {
 
 /// An enum type or a domain.
 struct CatalogType {
-  const UserType* definition = nullptr;
+  UserTypePointer definition;
   Oid owner = kFirstSuperuserOid;
   std::string comment;
   std::vector<Oid> label_oids;

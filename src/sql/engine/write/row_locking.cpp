@@ -32,6 +32,7 @@ class LockingRun {
       CO_ASSIGN_OR_RETURN(std::optional<RowBatch> batch, co_await source.fetch_batch());
       if (!batch) co_return rows_.size();
       const ColumnVector& ids = *batch->columns.back();
+      skipped_count_ = batch->columns[batch->columns.size() - 2]->integers[0];
       for (std::size_t row = 0; row < batch->row_count; ++row) {
         // An outer join yields NULL.
         const auto id = ids.is_null(row) ? std::nullopt : std::optional(ids.integers[row]);
@@ -75,9 +76,9 @@ class LockingRun {
     for (const RowBatch& batch : std::exchange(result_->batches, {})) {
       std::vector<std::uint32_t> indexes;
       for (std::uint32_t index = 0; index < batch.row_count; ++index) {
-        if (row++->is_returned) indexes.push_back(index);
+        if (row++->is_returned && skipped_count_-- <= 0) indexes.push_back(index);
       }
-      RowBatch returned = select_columns(batch, 0, batch.columns.size() - 1);
+      RowBatch returned = select_columns(batch, 0, batch.columns.size() - 2);
       if (indexes.size() < batch.row_count) returned = copy_rows(returned, indexes);
       if (!indexes.empty()) result_->batches.push_back(std::move(returned));
       result_->affected_row_count += indexes.size();
@@ -120,6 +121,8 @@ class LockingRun {
   const bool has_order_by_;
   /// Those of the batches of `result_`.
   std::vector<Row> rows_;
+  /// The first rows, which OFFSET skips.
+  std::int64_t skipped_count_ = 0;
   std::unique_ptr<BufferedStream> result_ = std::make_unique<BufferedStream>();
 };
 

@@ -29,7 +29,8 @@ Task<Status> wait_for_row_writers(const TableState& table, std::span<const RowId
 RowBatch select_columns(const RowBatch& batch, std::size_t first, std::size_t count);
 RowBatch copy_rows(const RowBatch& batch, std::span<const std::uint32_t> rows);
 
-/// Starts a query whose last column is a row ID. An argument replaces its LIMIT.
+/// Starts a query whose last two columns are its OFFSET, which it does not apply, and a row ID.
+/// An argument replaces its LIMIT.
 using LockingQuery =
     std::function<Task<Result<std::unique_ptr<RowStream>>>(std::optional<std::uint64_t>)>;
 

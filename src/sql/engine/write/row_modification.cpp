@@ -130,8 +130,10 @@ class ModificationRun {
   /// their writers.
   Task<Status> add_unchanged_rows() {
     const std::vector<RowId> rows = description_.conflicting_rows->take_rows();
-    if (!description_.has_row_ids)
-      co_return co_await wait_for_row_writers(table_, rows, transaction_);
+    if (!description_.has_row_ids) {
+      CO_RETURN_IF_ERROR(co_await wait_for_row_writers(table_, rows, transaction_));
+      co_return transaction_.get_row_locker().check_awaited_rows(table_.entry.id);
+    }
     for (const RowId row : rows) {
       CO_ASSIGN_OR_RETURN(const bool is_unchanged, changed_rows_.insert_row(row));
       if (is_unchanged) changes_.lock_row(row);
