@@ -30,6 +30,10 @@ def admin(tmp_path):
 def test_partition_is_restored_only_without_a_rewrite(admin):
     with expect_error("42804"):
         admin.execute(f"RESTORE TABLE credits PARTITION m2 {admin.past}")
+    (lsn,) = admin.execute("SELECT fenceline_replay_lsn()").fetchone()
+    admin.execute(f"DROP TABLE credits; RESTORE TABLE credits FOR SYSTEM_VERSION AS OF {lsn}")
+    with expect_error("42804"):
+        admin.execute(f"RESTORE TABLE credits PARTITION m2 {admin.past}")
     admin.execute(f"RESTORE TABLE refunds PARTITION m2 {admin.past}")
     admin.execute(f"RESTORE TABLE payments PARTITION february {admin.past}")
     assert admin.execute("SELECT count(*) FROM refunds").fetchone() == (20,)

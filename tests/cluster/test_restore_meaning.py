@@ -268,3 +268,98 @@ def test_constraint_with_the_name_of_a_foreign_key_is_refused(writer, constraint
     )
     with expect_error("42710"):
         writer.execute(f"RESTORE TABLE t {past}")
+
+
+@pytest.mark.parametrize("partition", ["", "PARTITION p1"])
+@pytest.mark.parametrize("privilege", ["SELECT", "USAGE"])
+def test_restore_moves_no_sequence_of_another_user(writer, partition, privilege):
+    user = f"user_{uuid.uuid4().hex}"
+    schema = fetch_value(writer, "SELECT current_schema")
+    writer.execute(f"CREATE USER {user}; GRANT ALL ON SCHEMA {schema} TO {user}")
+    writer.execute(f"CREATE TABLE t (id serial); GRANT {privilege} ON t_id_seq TO {user}")
+    writer.execute(f"SET ROLE {user}")
+    writer.execute("CREATE SEQUENCE own START 2147483600")
+    past = commit(writer, CREATE_LINES.format("int DEFAULT nextval('own')"))
+    writer.execute("ALTER TABLE lines ALTER id SET DEFAULT nextval('t_id_seq'); DROP SEQUENCE own")
+    writer.execute(f"RESTORE TABLE lines {partition} {past}")
+    writer.execute("RESET ROLE")
+    assert fetch_value(writer, "INSERT INTO t DEFAULT VALUES RETURNING id") == 1
+
+
+@pytest.mark.parametrize(
+    "restores",
+    [
+        ["staging {}", "lines {}"],
+        ["lines {} INTO inspection", "lines {}", "staging {}"],
+        ["lines {} INTO inspection", "staging {}", "lines {}"],
+    ],
+)
+def test_table_and_its_staging_table_share_their_sequence_again(writer, restores):
+    creation = "CREATE TABLE staging (LIKE lines INCLUDING ALL)"
+    past = commit(writer, f"{CREATE_LINES.format(SERIAL)}; {creation}")
+    writer.execute("DROP TABLE staging, lines")
+    for restore in restores:
+        writer.execute(f"RESTORE TABLE {restore.format(past)}")
+    assert max(insert_ids(writer)) + 1 == min(insert_ids(writer, table="staging"))
+    assert fetch_value(writer, "SELECT pg_get_serial_sequence('lines', 'id')")
+
+
+@pytest.mark.parametrize(
+    ("change", "partition"),
+    [
+        (
+            "ALTER TABLE lines ALTER id DROP DEFAULT; TRUNCATE lines RESTART IDENTITY",
+            "PARTITION p1",
+        ),
+        (f"DROP TABLE lines; CREATE TABLE lines (id {IDENTITY} (INCREMENT -1 MAXVALUE 3))", ""),
+    ],
+)
+def test_owned_sequence_follows_the_restored_values(writer, change, partition):
+    past = commit(writer, CREATE_LINES.format(SERIAL))
+    writer.execute(change)
+    writer.execute(f"RESTORE TABLE lines {partition} {past}")
+    query = "SELECT min(nextval('lines_id_seq')) FROM generate_series(1, 50)"
+    assert fetch_value(writer, query) > 3
+
+
+def test_restore_does_not_take_the_sequence_of_another_table(writer):
+    writer.execute("CREATE SEQUENCE ids START 1000; CREATE TABLE other (month int, id serial)")
+    past = commit(writer, CREATE_LINES.format("int DEFAULT nextval('ids')"))
+    writer.execute("ALTER TABLE lines ALTER id SET DEFAULT nextval('other_id_seq')")
+    writer.execute(f"DROP SEQUENCE ids; RESTORE TABLE lines {past}")
+    assert min(insert_ids(writer)) > 1002
+    assert insert_ids(writer, table="other") == {1, 2, 3}
+
+
+@pytest.mark.parametrize(
+    ("columns", "partition"),
+    [
+        ("state text CHECK (state::status < 'paid')", "PARTITION p1"),
+        (
+            "state text, is_open bool GENERATED ALWAYS AS (state::status < 'paid') STORED",
+            "PARTITION p1",
+        ),
+        ("state open_status", ""),
+    ],
+)
+def test_expression_that_names_a_recreated_enum_is_validated(writer, columns, partition):
+    creation = f"""CREATE TYPE status AS ENUM ({{}});
+        CREATE DOMAIN open_status AS text CHECK (VALUE::status < 'paid');
+        CREATE TABLE t (month int, {columns}) PARTITION BY LIST (month);
+        ALTER TABLE t ADD PARTITION p1 FOR VALUES IN (1)"""
+    writer.execute(creation.format("'draft', 'paid'"))
+    past = commit(writer, "INSERT INTO t VALUES (1, 'draft')")
+    script = f"""DROP TABLE t; DROP DOMAIN open_status; DROP TYPE status; {creation};
+        RESTORE TABLE t {partition} {past}"""
+    with expect_error("23514"):
+        writer.execute(script.format("'paid', 'draft'"))
+    writer.execute(script.format("'draft', 'paid'"))
+
+
+@pytest.mark.xfail(reason="H605: a position of setval() counts as used", strict=True)
+def test_restore_ignores_a_position_that_only_setval_has_reached(writer):
+    past = commit(writer, CREATE_LINES.format(SERIAL))
+    writer.execute("SELECT setval('lines_id_seq', 2147483647)")
+    writer.execute("SELECT setval('lines_id_seq', 3)")
+    writer.execute(f"RESTORE TABLE lines {past}")
+    assert insert_ids(writer) == {4, 5, 6}

@@ -149,6 +149,7 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
       CO_RETURN_IF_ERROR(
           co_await check_added_columns(environment, editor, past, *statement.partition_name));
       CO_RETURN_IF_ERROR(co_await check_unrecorded_rewrites(context, editor, past, lsn));
+      CO_RETURN_IF_ERROR(co_await check_replaced_types(environment, editor, past, statement.as_of));
       CO_RETURN_IF_ERROR(
           co_await restore_partition_sequences(environment, editor, past, past_snapshot));
     } else {

@@ -1,6 +1,6 @@
 #include "sql/ddl/restore_validation.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "history/history_reader.h"
 #include "history/history_service.h"
@@ -27,8 +27,10 @@ Task<Status> check_replaced_types(const Environment& environment, const TableEdi
   const auto uses_replaced_type = [&](std::string_view expression,
                                       const std::vector<ColumnId>& columns) {
     bool is_replaced = std::ranges::any_of(columns, [&](ColumnId id) {
-      return get_type_oid(former.get_column(id).type) !=
-             get_type_oid(definition.get_column(id).type);
+      const ColumnDefinition& column = definition.get_column(id);
+      const std::optional<std::size_t> index = former.find_column_index(column.name);
+      return index && column.type.enum_type &&
+             get_type_oid(former.columns[*index].type) != get_type_oid(column.type);
     });
     replace_type_names(expression, [&](const QualifiedName& name) {
       const TableEntry* entry = find_table(context, {name.schema, name.name, as_of});
@@ -37,13 +39,19 @@ Task<Status> check_replaced_types(const Environment& environment, const TableEdi
     });
     return is_replaced;
   };
-  for (const auto& [former_check, check] : std::views::zip(former.checks, definition.checks)) {
-    if (check.is_validated && uses_replaced_type(former_check.expression, check.columns))
+  for (const CheckDefinition& check : definition.checks) {
+    if (check.is_validated && uses_replaced_type(check.expression, check.columns))
       CO_RETURN_IF_ERROR(co_await validate_rows(environment, table, check));
   }
-  for (const auto& [former_column, column] : std::views::zip(former.columns, definition.columns)) {
-    if (!uses_replaced_type(former_column.generation_expression, column.generation_columns))
-      continue;
+  for (const ColumnDefinition& column : definition.columns) {
+    for (const UserType* domain = column.domain; domain; domain = domain->base.value().domain) {
+      for (CheckDefinition check : domain->checks) {
+        check.columns = {column.id};
+        if (uses_replaced_type(check.expression, check.columns))
+          CO_RETURN_IF_ERROR(co_await validate_rows(environment, table, check));
+      }
+    }
+    if (!uses_replaced_type(column.generation_expression, column.generation_columns)) continue;
     CheckDefinition check{fmt::format("generation of {}", column.name), "",
                           column.generation_columns};
     check.columns.push_back(column.id);
@@ -59,7 +67,8 @@ Task<Status> check_unrecorded_rewrites(const StatementContext& context, const Ta
                                        const TableState& past, Lsn lsn) {
   const bool is_retyped = has_retyped_column(table.get_definition(), *past.version->definition);
   const auto may_rewrite = [&](const proto::HistoryOperation& operation) {
-    if (operation.table_id() != table.get_id().value ||
+    const TableId id{operation.table_id()};
+    if ((id != table.get_id() && id != past.entry.id) ||
         !operation.operation().contains("ALTER TABLE")) {
       return false;
     }

@@ -5,7 +5,7 @@
 /// The checks of a restore that need the history or an evaluator, which `TableEditor` lacks.
 namespace fenceline::ddl {
 
-/// Follows `update_restored_types`. A type that has only the name of a dropped one can order its
+/// `table` has today's types. A type that has only the name of a dropped one can order its
 /// labels differently, so it validates what depends on one. `as_of` is the position of `past`.
 /// Errors: kCheckViolation.
 Task<Status> check_replaced_types(const Environment& environment, const TableEditor& table,

@@ -60,18 +60,21 @@ Status restart_counter(SequenceDefinition& sequence, Int128 value, std::string_v
   return {};
 }
 
-/// Returns nothing if `relation` is past the values of `sources`, or is no sequence that the user
-/// could advance with nextval().
+/// Returns nothing if `relation` is past the values of `sources`, the last of which is itself. For
+/// a sequence that `table` does not own, the user needs the privilege of setval(), or that of
+/// nextval() to skip only its own former values.
 Task<Result<std::optional<Int128>>> find_restart_value(const StatementContext& context,
                                                        const SequenceHistory& history,
+                                                       TableId table,
                                                        const TableDefinition& relation,
                                                        std::span<const TableEntry> sources) {
-  const std::uint8_t privileges = get_privileges(*context.authorization, relation);
-  if (!relation.sequence || (relation.sequence->owning_table == TableId() &&
-                             (privileges & (kUsagePrivilege | kUpdatePrivilege)) == 0)) {
-    co_return std::nullopt;
-  }
+  if (!relation.sequence) co_return std::nullopt;
   const SequenceDefinition& sequence = *relation.sequence;
+  const std::uint8_t privileges = get_privileges(*context.authorization, relation);
+  if (sequence.owning_table != table && (privileges & kUpdatePrivilege) == 0) {
+    if ((privileges & kUsagePrivilege) == 0) co_return std::nullopt;
+    sources = sources.last(1);
+  }
   CO_ASSIGN_OR_RETURN(const auto value,
                       co_await history.find_unused_value(context, sequence, sources));
   if (!value) co_return std::nullopt;
@@ -81,22 +84,22 @@ Task<Result<std::optional<Int128>>> find_restart_value(const StatementContext& c
 }
 
 /// Advances today's sequence `id` past the values that it and `sources` have returned.
-Task<Status> skip_used_values(Environment& environment, const SequenceHistory& history, TableId id,
-                              std::vector<TableEntry> sources) {
+Task<Status> skip_used_values(Environment& environment, const SequenceHistory& history,
+                              TableId table, TableId id, std::vector<TableEntry> sources) {
   StatementContext& context = environment.context;
   const TableEntry* entry = find_table_by_id(context, id);
   if (entry == nullptr) co_return Status();
   sources.push_back(*entry);
   CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, sources.back()));
   // Other tables can use the sequence, so only a change takes its lock.
-  CO_ASSIGN_OR_RETURN(auto value,
-                      co_await find_restart_value(context, history, *version->definition, sources));
+  CO_ASSIGN_OR_RETURN(auto value, co_await find_restart_value(context, history, table,
+                                                              *version->definition, sources));
   if (!value) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto relation, co_await lock_relation_by_id(context, id));
   if (!relation) co_return Status();
   TableEditor editor(environment.get_transaction(), *relation);
-  CO_ASSIGN_OR_RETURN(
-      value, co_await find_restart_value(context, history, editor.get_definition(), sources));
+  CO_ASSIGN_OR_RETURN(value, co_await find_restart_value(context, history, table,
+                                                         editor.get_definition(), sources));
   if (!value) co_return Status();
   CO_RETURN_IF_ERROR(
       restart_counter(editor.edit_definition().sequence.value(), *value, editor.get_name().name));
@@ -114,7 +117,8 @@ class SequenceRestore {
         replaced_(replaced),
         past_(past),
         past_snapshot_(past_snapshot),
-        is_same_table_(table.get_id() == past.entry.id) {}
+        is_same_table_(table.get_id() == past.entry.id),
+        is_clone_(!is_same_table_ && table.get_name() != past.entry.name) {}
 
   Task<Status> restore_sequences() {
     CO_ASSIGN_OR_RETURN(unassigned_, co_await lock_owned_sequences(environment_, table_));
@@ -197,11 +201,10 @@ class SequenceRestore {
                                                const SequenceHistory& history) {
     CO_ASSIGN_OR_RETURN(const auto successor, co_await lock_successor(sequence));
     if (!successor) co_return co_await copy_sequence(sequence, history);
-    if (sequence.is_owned && get_sequence(*successor).owning_table == table_.get_id())
-      adopt_sequence(*successor, sequence);
+    if (sequence.is_owned) CO_RETURN_IF_ERROR(co_await adopt_sequence(*successor, sequence));
     const std::vector<TableEntry> sources{sequence.relation.entry};
-    CO_RETURN_IF_ERROR(
-        co_await skip_used_values(environment_, history, successor->entry.id, sources));
+    CO_RETURN_IF_ERROR(co_await skip_used_values(environment_, history, table_.get_id(),
+                                                 successor->entry.id, sources));
     co_return successor->entry.name;
   }
 
@@ -215,18 +218,42 @@ class SequenceRestore {
       if (same) co_return same;
     }
     if (auto owned = take_owned_successor(sequence)) co_return owned;
-    if (sequence.is_owned) co_return std::nullopt;
-    // The tables that shared a dropped sequence share its copy.
+    if (sequence.is_owned && is_clone_) co_return std::nullopt;
+    // The tables that shared a dropped sequence share its copy, whichever is restored first.
     const TableId original_id = get_original_id(sequence.relation);
     const RelationFilter is_copy = [&](const TableDefinition& relation) {
-      return relation.sequence && relation.sequence->original_id == original_id;
+      return relation.sequence && relation.sequence->original_id == original_id &&
+             (!sequence.is_owned || relation.sequence->owning_table == TableId());
     };
     CO_ASSIGN_OR_RETURN(std::set<TableId> candidates, co_await find_relations(context_, is_copy));
-    // The column may have got a new sequence in its place.
-    if (const auto sources = list_sources(sequence); sources.size() == 2)
-      candidates = {sources.front().id};
+    if (!sequence.is_owned) {
+      if (const auto copy = find_unrecorded_copy(sequence); copy && candidates.empty())
+        candidates = {*copy};
+      // The column may have got a new sequence in its place.
+      const std::vector<TableEntry> sources = list_sources(sequence);
+      if (sources.size() == 2 && past_snapshot_.find_table(sources.front().id) == nullptr)
+        candidates = {sources.front().id};
+    }
     if (candidates.empty()) co_return std::nullopt;
     co_return co_await lock_relation_by_id(context_, *candidates.begin(), kRowChangeLock);
+  }
+
+  /// A copy by release 3 has only the names of the sequence and of its owning table.
+  std::optional<TableId> find_unrecorded_copy(const PastSequence& sequence) const {
+    const TableEntry* owner =
+        past_snapshot_.find_table(get_sequence(sequence.relation).owning_table);
+    if (owner == nullptr) return std::nullopt;
+    const QualifiedName& name = sequence.relation.entry.name;
+    const TableEntry* copy = find_table(context_, {name.schema, name.name});
+    const TableEntry* table = find_table(context_, {owner->name.schema, owner->name.name});
+    if (copy == nullptr || table == nullptr) return std::nullopt;
+    // `find_relations` has loaded it.
+    const auto version = find_loaded_version(context_, *copy);
+    if (!version || !version->definition->sequence ||
+        version->definition->sequence->owning_table != table->id) {
+      return std::nullopt;
+    }
+    return copy->id;
   }
 
   std::optional<TableState> take_owned_successor(const PastSequence& sequence) {
@@ -244,20 +271,41 @@ class SequenceRestore {
     return relation;
   }
 
-  /// Gives `successor`, which the table owns and has locked, the role of `sequence`.
-  void adopt_sequence(const TableState& successor, const PastSequence& sequence) {
+  /// Gives `successor` the role of `sequence`, if the table owns it, or can own that copy.
+  Task<Status> adopt_sequence(const TableState& successor, const PastSequence& sequence) {
+    const bool is_copy = successor.entry.id != sequence.relation.entry.id;
+    const auto can_adopt = [&](const TableState& relation) {
+      const TableId owner = get_sequence(relation).owning_table;
+      return owner == table_.get_id() ||
+             (is_copy && owner == TableId() &&
+              relation.entry.name.schema == table_.get_name().schema &&
+              relation.version->definition->owner == table_.get_definition().owner);
+    };
+    if (!can_adopt(successor)) co_return Status();
+    CO_ASSIGN_OR_RETURN(const auto locked,
+                        co_await lock_relation_by_id(context_, successor.entry.id));
+    if (!locked || !can_adopt(*locked)) co_return Status();
     const SequenceDefinition& former = get_sequence(sequence.relation);
-    TableEditor editor(environment_.get_transaction(), successor);
+    TableEditor editor(environment_.get_transaction(), *locked);
     SequenceDefinition& adopted = editor.edit_definition().sequence.value();
+    if (std::exchange(adopted.owning_table, table_.get_id()) == TableId())
+      table_.edit_definition().owned_sequences.push_back(successor.entry.id);
     adopted.owning_column = former.owning_column;
     adopted.is_identity = former.is_identity;
-    if (successor.entry.id != sequence.relation.entry.id &&
-        describe_type(adopted.type).size < describe_type(former.type).size) {
-      adopted.type = former.type;
+    const bool is_reversed = (adopted.increment > 0) != (former.increment > 0);
+    if (is_copy && is_reversed) {
+      adopted.increment = former.increment;
+      adopted.start = former.start;
+      CO_RETURN_IF_ERROR(restart_counter(adopted, former.start, editor.get_name().name));
+    }
+    const bool is_narrower = describe_type(adopted.type).size < describe_type(former.type).size;
+    if (is_copy && (is_reversed || is_narrower)) {
+      if (is_narrower) adopted.type = former.type;
       adopted.minimum = std::min(adopted.minimum, former.minimum);
       adopted.maximum = std::max(adopted.maximum, former.maximum);
     }
-    if (adopted != get_sequence(successor)) editor.finish();
+    if (adopted != get_sequence(*locked)) editor.finish();
+    co_return Status();
   }
 
   /// The copy has its own counter, so that setval() on a clone cannot rewind the source.
@@ -281,7 +329,9 @@ class SequenceRestore {
     Int128 value = get_next_value(copy, position);
     if (unused_value && precedes_value(copy, value, *unused_value)) value = *unused_value;
     CO_RETURN_IF_ERROR(restart_counter(copy, value, entry.name.name));
-    copy.original_id = get_original_id(sequence.relation);
+    // No other table may take the sequence of a clone for the original.
+    copy.original_id =
+        sequence.is_owned && is_clone_ ? TableId() : get_original_id(sequence.relation);
     copy.owning_table = sequence.is_owned ? table_.get_id() : TableId();
     copy.owning_column = sequence.is_owned ? copy.owning_column : ColumnId();
     copy.is_identity &= sequence.is_owned;
@@ -330,6 +380,7 @@ class SequenceRestore {
   const TableState& past_;
   const CatalogSnapshot& past_snapshot_;
   const bool is_same_table_;
+  const bool is_clone_;
   /// The sequences that the table owns, and that stand for no former one yet.
   std::vector<TableState> unassigned_;
 };
@@ -362,10 +413,16 @@ Task<Status> restore_partition_sequences(Environment& environment, const TableEd
       if (!is_kept) std::ranges::copy(past_entries, std::back_inserter(replaced_entries));
     }
   }
+  // An application can call nextval() itself.
+  for (const TableId id : table.get_definition().owned_sequences) {
+    const TableEntry* entry = find_table_by_id(context, id);
+    if (entry != nullptr && sources.try_emplace(id).second) entries.push_back(*entry);
+  }
   CO_ASSIGN_OR_RETURN(const SequenceHistory history,
                       co_await SequenceHistory::load_changes(context, past_snapshot, entries));
   for (const auto& [id, replaced_entries] : sources)
-    CO_RETURN_IF_ERROR(co_await skip_used_values(environment, history, id, replaced_entries));
+    CO_RETURN_IF_ERROR(
+        co_await skip_used_values(environment, history, table.get_id(), id, replaced_entries));
   co_return Status();
 }
 
