@@ -1,5 +1,6 @@
 """The number of clauses in a DDL statement does not let it occupy a server."""
 
+import pytest
 from support.statements import expect_error
 
 
@@ -25,3 +26,29 @@ def test_truncate_changes_a_repeated_table_once(cluster):
         )
         connection.execute("INSERT INTO lines DEFAULT VALUES")
         assert connection.execute("TABLE lines").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("method", "bounds"), [("LIST", "IN ({})"), ("RANGE", "FROM (MINVALUE) TO ({})")]
+)
+def test_value_of_a_bound_has_a_size_limit(cluster, method, bounds):
+    with cluster.connect() as connection, connection.transaction(force_rollback=True):
+        connection.execute(f"CREATE TABLE codes (code text) PARTITION BY {method} (code)")
+        sql = f"CREATE TABLE codes_1 PARTITION OF codes FOR VALUES {bounds}"
+        with expect_error("54000"), connection.transaction():
+            connection.execute(sql.format("repeat('a', 8193)"))
+        connection.execute(sql.format("repeat('a', 8000)"))
+
+
+@pytest.mark.uninstrumented
+def test_bounds_of_a_table_have_a_size_limit(cluster):
+    def add_partition(number):
+        values = ", ".join(f"'{number}-{index:08000}'" for index in range(1000))
+        connection.execute(f"ALTER TABLE codes ADD PARTITION p{number} FOR VALUES IN ({values})")
+
+    with cluster.connect() as connection, connection.transaction(force_rollback=True):
+        connection.execute("CREATE TABLE codes (code text) PARTITION BY LIST (code)")
+        for number in range(4):
+            add_partition(number)
+        with expect_error("54000"):
+            add_partition(4)

@@ -206,3 +206,36 @@ def test_partitions_of_release_3_keep_their_kind(tmp_path):
                 for name in ("refunds_1", "payments_9"):
                     with expect_error("42P01"):
                         connection.execute(f"TABLE {name}")
+
+
+@pytest.mark.parametrize("partition", ["", "PARTITION lines_1"])
+@pytest.mark.parametrize("is_attached", [False, True])
+def test_restore_leaves_the_name_to_the_detached_table(connection, partition, is_attached):
+    connection.execute(
+        """CREATE TABLE lines_1 PARTITION OF lines DEFAULT; INSERT INTO lines VALUES (1, 1);
+        CREATE TABLE archive (LIKE lines) PARTITION BY LIST (month)"""
+    )
+    past = format_last_commit(connection)
+    connection.execute("ALTER TABLE lines DETACH PARTITION lines_1")
+    if is_attached:
+        connection.execute("ALTER TABLE archive ATTACH PARTITION lines_1 DEFAULT")
+    connection.execute(f"RESTORE TABLE lines {partition} {past}")
+    children = connection.execute("SELECT 1 FROM pg_inherits WHERE inhparent = 'lines'::regclass")
+    assert children.fetchall() == []
+    connection.execute("DROP TABLE IF EXISTS lines_1; DROP TABLE IF EXISTS lines_1")
+    assert connection.execute("TABLE lines").fetchall() == [(1, 1)]
+
+
+def test_rename_checks_create_after_its_wait(cluster, connection, loader):
+    connection.execute(
+        "ALTER TABLE lines OWNER TO loader; GRANT CREATE ON SCHEMA billing TO loader"
+    )
+    with cluster.connect() as holder, ThreadPoolExecutor(1) as executor:
+        with holder.transaction(force_rollback=True):
+            holder.execute("CREATE TABLE billing.cards (id int)")
+            rename = start_blocked_statement(
+                cluster, executor, loader, "ALTER TABLE lines RENAME TO cards"
+            )
+            connection.execute("REVOKE CREATE ON SCHEMA billing FROM loader")
+        with expect_error("42501"):
+            rename.result()

@@ -1,7 +1,7 @@
 """A prepared statement keeps its literals, and evaluates the rest in the current time zone."""
 
 import pytest
-from support.statements import copy_in, expect_error
+from support.statements import copy_in
 
 SCHEMA = """
     DROP TABLE IF EXISTS events;
@@ -66,21 +66,12 @@ def test_default_keeps_a_literal_that_continues_on_the_next_line(cluster):
     assert row == ("2026-01-01 10:00:00.12",)
 
 
-def test_default_whose_literal_depends_on_the_time_zone_is_refused(cluster):
-    # A literal that is read as two types is stored as written, like each literal of release 1.
-    default = "('{}' BETWEEN date '2000-01-01' AND now())"
+def test_default_keeps_a_literal_that_is_read_as_two_types(cluster):
+    default = "('2020-01-01' BETWEEN date '2000-01-01' AND timestamptz '2020-01-01 02:00+00')"
     with cluster.connect() as client:
-        client.execute(
-            f"CREATE TABLE zoned (id int NOT NULL, due bool DEFAULT {default.format('2020-01-01')})"
-        )
-        for sql in ("INSERT INTO zoned VALUES (1)", "UPDATE zoned SET due = DEFAULT"):
-            with expect_error("55000"):
-                client.execute(sql)
-        with expect_error("55000"):
-            copy_in(client, "COPY zoned (id) FROM STDIN", "1\n")
-        copy_in(client, "COPY zoned FROM STDIN", "1\tf\n")
-        client.execute(
-            f"ALTER TABLE zoned ALTER due SET DEFAULT {default.format('2020-01-01 00:00+01')}"
-        )
+        client.execute("SET TimeZone = 'UTC'")
+        client.execute(f"CREATE TABLE zoned (id int NOT NULL, due bool DEFAULT {default})")
+        client.execute("SET TimeZone = 'America/Chicago'")
+        client.execute("INSERT INTO zoned VALUES (1)")
         copy_in(client, "COPY zoned (id) FROM STDIN", "2\n")
-        assert client.execute("TABLE zoned ORDER BY id").fetchall() == [(1, False), (2, True)]
+        assert client.execute("TABLE zoned ORDER BY id").fetchall() == [(1, True), (2, True)]

@@ -17,6 +17,30 @@
 namespace fenceline::ddl {
 namespace {
 
+/// Both are of encoded values. Every server holds the bounds of a table in memory.
+constexpr std::size_t kMaxBoundSize = 8 << 10;
+constexpr std::size_t kMaxTableBoundsSize = 32 << 20;
+
+Status check_bounds_size(std::size_t size) {
+  if (size <= kMaxTableBoundsSize) return {};
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "the bounds of a table's partitions cannot exceed {} bytes",
+                    kMaxTableBoundsSize);
+}
+
+Status check_table_bounds(const PartitionMap& partitions) {
+  std::size_t size = 0;
+  for (const auto& page : partitions.get_pages()) size += page->get_records().size();
+  // The records contain the bounds, and are much quicker to measure.
+  if (size <= kMaxTableBoundsSize) return {};
+  size = 0;
+  for (const auto& page : partitions.get_pages()) {
+    for (const PartitionView& view : page->list_views())
+      size += view.lower_bound.size() + view.upper_bound.size() + view.list_values.size();
+  }
+  return check_bounds_size(size);
+}
+
 /// Returns `status`, but turns an error with `code` into a notice if `is_skipped` is set.
 Status skip_error(Environment& environment, Status status, ErrorCode code, bool is_skipped) {
   if (status) return {};
@@ -31,7 +55,13 @@ Task<Result<EncodedKey>> evaluate_bound(const Environment& environment,
   CO_ASSIGN_OR_RETURN(const Value value, co_await environment.planner.evaluate_constant(
                                              expression, column.type, environment.context));
   CO_RETURN_IF_ERROR(co_await check_column_value(environment, column, value));
-  if (!is_null(value)) co_return encode_key_value(value);
+  if (!is_null(value)) {
+    EncodedKey key = encode_key_value(value);
+    if (key.size() <= kMaxBoundSize) co_return key;
+    co_return make_error(ErrorCode::kProgramLimitExceeded,
+                         "a value in a partition bound has {} bytes, but at most {} are allowed",
+                         key.size(), kMaxBoundSize);
+  }
   if (table.partition_method == PartitionMethod::kList) {
     co_return make_error(ErrorCode::kFeatureNotSupported, "a partition for NULL is not supported");
   }
@@ -59,8 +89,11 @@ Task<Status> set_range_bounds(const Environment& environment, const TableDefinit
 Task<Status> set_list_bounds(const Environment& environment, const TableDefinition& table,
                              const std::vector<std::string>& expressions, Partition& partition) {
   std::set<EncodedKey> values;
+  std::size_t total_size = 0;
   for (const std::string& expression : expressions) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
     CO_ASSIGN_OR_RETURN(EncodedKey value, co_await evaluate_bound(environment, table, expression));
+    CO_RETURN_IF_ERROR(check_bounds_size(total_size += value.size()));
     values.insert(std::move(value));
   }
   partition.list_values.assign(values.begin(), values.end());
@@ -91,6 +124,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   }
   CO_RETURN_IF_ERROR(skip_error(environment, editor.add_partition(partition),
                                 ErrorCode::kDuplicateTable, action.if_not_exists));
+  CO_RETURN_IF_ERROR(check_table_bounds(editor.get_partitions()));
   co_return co_await editor.check_default_rows();
 }
 
@@ -324,12 +358,13 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
                           const RenameTable& action) {
   const QualifiedName old_name = editor.get_name();
   const StatementContext& context = environment.context;
+  const bool was_superuser = context.authorization->is_superuser;
   CO_RETURN_IF_ERROR(check_creator(*context.authorization, old_name.schema));
   CO_RETURN_IF_ERROR(co_await list_partition_tables(environment, editor));
   CO_RETURN_IF_ERROR(co_await editor.rename_table(action.new_name));
-  // CREATE may have been revoked during the waits for the names.
+  // CREATE may have been revoked during the waits. `execute_statement` reports a loss of SUPERUSER.
   CO_RETURN_IF_ERROR(co_await renew_context(environment.context));
-  CO_RETURN_IF_ERROR(check_creator(*context.authorization, old_name.schema));
+  if (!was_superuser) CO_RETURN_IF_ERROR(check_creator(*context.authorization, old_name.schema));
   if (!editor.get_definition().sequence) co_return Status();
   co_return co_await rename_sequence_in_defaults(environment, old_name, editor.get_name());
 }
