@@ -14,8 +14,8 @@ different instants. PostgreSQL uses the zone of the defining session, which is n
 The binder reads each `timestamptz` literal of a default in two further zones, and requires equal values. COPY plans an INSERT
 of its omitted defaults, if one has a literal. A date that is not in ISO format needs no check: an ambiguous one is an error.
 
-Test: `tests/cluster/test_prepared_literals.py::test_default_whose_literal_depends_on_the_time_zone_is_refused`. It uses the one
-form that DDL still stores as written, a literal that is read as two types. No fixture of release 1 has such a default.
+Test: `tests/cluster/test_release_3_definitions.py::test_default_whose_literal_depends_on_the_time_zone_is_refused`. It uses the one
+form that release 3 stored as written, a literal that is read as two types. No fixture of release 1 has such a default.
 
 ## An open cursor keeps a revoked privilege
 

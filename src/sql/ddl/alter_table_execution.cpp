@@ -315,6 +315,19 @@ Status check_partition_columns(const AlterAction& action, const TableEditor& edi
   return make_only_error(action, editor);
 }
 
+/// If `later_steps` begin with drops that wait for a type change, removes the CHECK constraints of
+/// their columns, which that change must not validate.
+void drop_checks_of_postponed_drops(TableEditor& editor, std::span<const Step> later_steps) {
+  for (const Step& step : later_steps) {
+    if (step.pass != Pass::kDropAfterSetType) break;
+    const auto column = editor.find_column(std::get<DropColumn>(step.action).name);
+    if (!column) continue;
+    std::erase_if(editor.edit_definition().checks, [&](const CheckDefinition& check) {
+      return std::ranges::contains(check.columns, (*column)->id);
+    });
+  }
+}
+
 /// `steps` has one element, unless all change types.
 Task<Status> apply_steps(Environment& environment, TableEditor& editor, std::span<const Step> steps,
                          bool has_only_keyword) {
@@ -421,6 +434,8 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
     CO_RETURN_IF_ERROR(co_await environment.begin_step());
     const Step& step = group.front();
     if (skipped_additions.contains(step.origin)) continue;
+    if (step.pass == Pass::kSetType)
+      drop_checks_of_postponed_drops(editor, std::span(group.end(), steps.end()));
     if (const auto* addition = std::get_if<AddColumn>(&step.action);
         addition && editor.get_definition().find_column_index(addition->column.name)) {
       skipped_additions.insert(step.origin);

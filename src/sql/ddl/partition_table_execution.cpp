@@ -89,20 +89,18 @@ Task<Status> check_lost_defaults(Environment& environment, const TableEditor& pa
     CO_ASSIGN_OR_RETURN(const bool is_same,
                         co_await have_same_default(environment, parent, column, parent_column));
     if (is_same) continue;
-    SequenceDefinition sequence;
-    if (const std::optional<std::string> name = parse_nextval_call(column.default_expression)) {
-      CO_ASSIGN_OR_RETURN(const AccessedSequence accessed,
-                          co_await resolve_sequence(environment.context, *name));
-      sequence = accessed.definition;
+    bool uses_owned_sequence = false;
+    bool is_serial = false;
+    for (const std::string& name : list_sequence_names(column.default_expression)) {
+      CO_ASSIGN_OR_RETURN(const AccessedSequence sequence,
+                          co_await resolve_sequence(environment.context, name));
+      uses_owned_sequence |= sequence.definition.owning_table != TableId();
+      is_serial |= sequence.definition.owning_table == table.get_id() &&
+                   column.default_expression == make_nextval_call(name);
     }
-    // pg_dump sets the default of a serial column of the parent after ATTACH.
-    if (sequence.owning_table == parent_editor.get_id() &&
-        sequence.owning_column == parent_column.id && parent_column.default_expression.empty()) {
-      continue;
-    }
-    const bool is_serial = sequence.owning_table == table.get_id();
-    // Such a column gets other generated values, or an INSERT that omits it fails.
-    if (!is_serial || (column.is_nullable && parent_column.default_expression.empty())) {
+    // pg_dump gives the parent a default with an owned sequence only after ATTACH.
+    const bool may_follow = uses_owned_sequence && parent_column.default_expression.empty();
+    if (!is_serial && !may_follow) {
       co_return make_error(ErrorCode::kFeatureNotSupported,
                            "a partition cannot have another default for column \"{}\" than its "
                            "table; drop the default first",

@@ -21,4 +21,8 @@ TABLE u
 CREATE SEQUENCE s AS integer INCREMENT -1 MAXVALUE 2147483647; CREATE SEQUENCE r AS integer MINVALUE -2147483648
 ALTER SEQUENCE s AS bigint NO MAXVALUE; ALTER SEQUENCE r AS bigint NO MINVALUE
 SELECT min_value, max_value FROM pg_sequences WHERE schemaname = 'stored' ORDER BY 1, 2
+CREATE TABLE w (paid int CHECK (paid > 0), total int, CHECK (paid <= total)); INSERT INTO w VALUES (10, 12)
+ALTER TABLE w ALTER paid TYPE bigint USING paid - total, DROP total
+ALTER TABLE w ALTER paid TYPE bigint USING paid + total, DROP total
+TABLE w
 DROP SCHEMA stored CASCADE
