@@ -10,6 +10,7 @@
 **Cause.** The parameter got the base type, and the explicit cast truncated it. In PostgreSQL it gets the domain, whose
 input function checks the length.
 
-**Fix.** A parameter without a declared type is converted to a domain as by an assignment.
+**Fix.** The inferred type has the length of the domain, so the input of the value fails. A first fix changed the cast
+instead, which missed `CREATE TABLE AS` (H405) and also caught other casts (H506).
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 # F307: setval after an uncommitted ALTER SEQUENCE survived the rollback
 
 - State: fixed
-- Test: `tests/cluster/test_sequence_calls.py::test_setval_after_alter_sequence_belongs_to_the_transaction`
+- Test: `tests/cluster/test_sequence_calls.py::test_setval_beyond_the_committed_bounds_belongs_to_the_transaction`
 
 **Found by** a model-run test.
 
@@ -11,8 +11,10 @@ A lower value repeated IDs.
 **Cause.** The altered definition shares its counter with the committed one, so that other sessions can continue.
 `setval` wrote that counter.
 
-**Fix.** Such a `setval` gives the sequence a new counter within the transaction, as `RESTART` does
-(`ReplacedCounters`). A refusal would have broken migrations that commit. Replacing the counter in `ALTER SEQUENCE`
-itself would repeat the values that other sessions take before the commit.
+**Fix.** A position beyond the committed end gets a new counter within the transaction, as `RESTART` does
+(`ReplacedCounters`). Any other move forward writes the shared counter, and a move back fails with 0A000. A first fix
+replaced the counter for every such `setval`, which repeated the values that other sessions took before the commit
+(H702).
 
-**Cost.** As after `RESTART`, other sessions use the former counter until the commit.
+**Cost.** A move back must follow the commit, or use `RESTART`. A rolled-back move forward within the committed bounds
+leaves a gap, which PostgreSQL does not.

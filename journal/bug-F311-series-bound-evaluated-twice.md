@@ -11,6 +11,7 @@ called it too.
 **Cause.** DuckDB evaluates the arguments of a table function whenever it plans, and a provisional row estimate makes it
 plan again.
 
-**Fix.** A series with a volatile argument is printed as an array, which is computed during execution.
+**Fix.** A volatile bound is read through a lambda, so DuckDB takes it for a variable and evaluates it during execution.
+A first fix printed the series as an array, which limited its length (H505).
 
-**Cost.** Such a series is held in memory.
+**Cost.** A series with a volatile step is an array of at most 64 MiB.

@@ -123,6 +123,10 @@ class Server:
                     (*parse_progress(pgbench.stderr.readline()), self.get_cpu_seconds())
                     for _ in range(self.warmup_seconds + seconds)
                 ][self.warmup_seconds - 1 :]
+                # A slow server can complete no execution within `seconds`.
+                while not any(rate for _, rate, _ in samples[1:]):
+                    progress = parse_progress(pgbench.stderr.readline())
+                    samples.append((*progress, self.get_cpu_seconds()))
             finally:
                 pgbench.kill()
         count = sum(new[1] * (new[0] - old[0]) for old, new in itertools.pairwise(samples))

@@ -213,6 +213,17 @@ Task<Status> IndexWriter::add_block(const Block& block, std::string_view bytes) 
   co_return Status();
 }
 
+Task<Status> IndexWriter::run_throttled(const ManifestBlock& stored, Task<Status> step) const {
+  // An entry has a hash, two sizes and usually one key, in vectors that grow by doubling.
+  const std::size_t entry_size = 2 * (2 * sizeof(std::uint64_t) + stored.first_key.size());
+  const std::size_t size = stored.block.get_stored_size() + stored.row_count * entry_size;
+  CO_RETURN_IF_ERROR(
+      co_await services_.throttle.acquire_size(size, services_.cache.find_interruption()));
+  const Status status = co_await std::move(step);
+  services_.throttle.release_size(size);
+  co_return status;
+}
+
 Task<Status> IndexWriter::add_entries(const Block& block, std::vector<EntryList> lists) {
   record_block(block);
   return add_lists(pending_, std::move(lists));
@@ -287,7 +298,9 @@ Task<Status> IndexWriter::add_kept_blocks(const ContentView& content) {
     CO_ASSIGN_OR_RETURN(const auto manifest, co_await load_manifest(services_.cache, entry));
     const std::span<const ManifestBlock> blocks = manifest->blocks;
     check_block_order(blocks);
-    const auto start_block = [&](std::size_t index) { return add_kept_block(blocks[index]); };
+    const auto start_block = [&](std::size_t index) {
+      return run_throttled(blocks[index], add_kept_block(blocks[index]));
+    };
     CO_RETURN_IF_ERROR(co_await run_concurrently(blocks.size(), kMaxConcurrentReads, start_block));
   }
   co_return Status();

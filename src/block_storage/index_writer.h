@@ -38,6 +38,9 @@ class IndexWriter {
   /// Like `add_block`. `lists` has the block's entries for each index that is built or extended, in
   /// the order of their column IDs after `start_build`.
   Task<Status> add_entries(const Block& block, std::vector<EntryList> lists);
+  /// Runs `step`, which reads `stored` and calls `add_block`, once its entries fit the memory of
+  /// the transaction's rewrites. The caller holds none of that memory.
+  Task<Status> run_throttled(const ManifestBlock& stored, Task<Status> step) const;
   /// Takes the blocks of the manifests that are replaced, including the unchanged ones.
   void check_block_order(std::span<const ManifestBlock> blocks);
   /// Discards the indexes of format 1 in `blocks`, unless the new content will lack an index.

@@ -273,7 +273,9 @@ Task<Result<PartitionContent>> PartitionWriter::build_indexes(PartitionContent c
   CO_ASSIGN_OR_RETURN(std::vector<ManifestBlock> blocks, co_await manifests.load_blocks());
   IndexWriter indexes(services_, reader_, content.get_view());
   indexes.start_build();
-  const auto start_block = [&](std::size_t index) { return reindex_block(blocks[index], indexes); };
+  const auto start_block = [&](std::size_t index) {
+    return indexes.run_throttled(blocks[index], reindex_block(blocks[index], indexes));
+  };
   CO_RETURN_IF_ERROR(co_await run_concurrently(blocks.size(), kMaxConcurrentRewrites, start_block));
   co_return co_await finish_content(manifests, std::move(blocks), indexes);
 }

@@ -161,6 +161,8 @@ class IntervalParser {
     if (absl::ConsumePrefix(&rest_, "-")) {
       const std::optional<Quantity> months = consume_quantity(quantity->is_negative);
       if (!months || months->fraction != 0 || quantity->fraction != 0) return false;
+      // A date is no interval.
+      if (rest_.starts_with('-')) return false;
       is_field_out_of_range_ |= months->whole > 11 || months->whole < -11;
       return add_quantity(*quantity, "y") && add_quantity(*months, "mon");
     }

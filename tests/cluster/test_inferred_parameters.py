@@ -73,11 +73,21 @@ def test_parameter_of_char_comparison_ignores_trailing_spaces(connections, condi
         "$1::short_code",
         "$1::short_number || $1::short_number",
         "$1::varchar(3)",
+        "$1::varchar::short_number",
+        "$1::varchar || $1::short_number",
     ],
 )
 def test_parameter_of_domain_type_is_not_truncated(connections, item, value, types):
     sql = f"SELECT {item} FROM transfers WHERE payer = 'a' AND id = 1"
     assert_same_on_each_path(connections, sql, value, types)
+
+
+def test_create_table_as_does_not_truncate_a_domain_parameter(connections):
+    for connection in connections:
+        sql = "CREATE TABLE copied AS SELECT $1::short_number AS number"
+        assert execute_prepared(connection, sql, "abcd") == b"22001"
+        assert execute_prepared(connection, sql, "abc") == []
+        assert connection.execute("TABLE copied").fetchall() == [("abc",)]
 
 
 def test_binary_array_may_have_the_element_oid_of_another_database(connections):

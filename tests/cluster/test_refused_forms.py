@@ -10,9 +10,6 @@ QUERIES = {
         "SELECT n FROM t WHERE (floor(random()), n) IN (SELECT 0, 2)",
         "SELECT c FROM t, LATERAL (SELECT count(*) c WHERE n > 1 GROUP BY GROUPING SETS ((), ()))",
     ],
-    "Q46: the general engine binds no outer column here": [
-        "SELECT (SELECT count(v.n) FROM t v RIGHT JOIN t u ON u.n = v.n + t.n + (SELECT 0)) FROM t",
-    ],
 }
 
 

@@ -84,7 +84,12 @@ large = pytest.mark.uninstrumented(f"sorts {ROW_COUNT} rows many times")
 @pytest.fixture(scope="module")
 def connections(tmp_path_factory, postgres):
     with (
-        Cluster(tmp_path_factory.mktemp("cluster"), "--compute-threads=4", replicas=0) as cluster,
+        Cluster(
+            tmp_path_factory.mktemp("cluster"),
+            "--compute-threads=4",
+            "--query-memory=1GiB",
+            replicas=0,
+        ) as cluster,
         cluster.connect() as connection,
         postgres.connect(options="-c max_parallel_workers_per_gather=0") as reference,
     ):
@@ -181,3 +186,60 @@ def test_nested_union_returns_all_inputs(connections, union, query):
 def test_planning_does_not_evaluate_a_volatile_series_bound(connections):
     query = "SELECT max(n) FROM generate_series(1, nextval('numbers')) n"
     assert_same_order(connections, f"EXPLAIN {query}; {query}")
+
+
+TIE_CONSUMERS = [
+    "SELECT DISTINCT ON (k) k, rank FROM {} ORDER BY k",
+    "SELECT DISTINCT ON (k) k, rank FROM {} WHERE (SELECT rank >= 0) ORDER BY k",
+    "SELECT rank FROM {} ORDER BY k LIMIT 3 OFFSET 100",
+    "SELECT md5(string_agg(rank::text, ',' ORDER BY k)) FROM {}",
+    "SELECT sum(n * rank::numeric) FROM (SELECT row_number() OVER (ORDER BY k) n, rank FROM {}) t",
+    "SELECT sum(n * rank::numeric) FROM (SELECT nextval('numbers') n, rank FROM {} ORDER BY k) t",
+    "SELECT sum(n) FROM (SELECT count(*) OVER (ORDER BY k) n FROM {}) t",
+]
+
+
+@pytest.mark.parametrize("row_count", [500, pytest.param(ROW_COUNT, marks=large)])
+def test_order_by_keeps_the_ties_of_its_sorted_input(connections, row_count):
+    source = f"""(SELECT meter % 3 k, rank FROM readings WHERE id <= {row_count}
+                  ORDER BY k, rank DESC) s"""
+    for consumer in TIE_CONSUMERS:
+        assert_same_order(connections, consumer.format(source))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT n, (SELECT nextval('numbers') WHERE n > 0) FROM generate_series(1, 60) n",
+        "SELECT id, (SELECT nextval('numbers') WHERE id > 9) "
+        "FROM (SELECT id FROM invoices ORDER BY month, -id) t",
+        "SELECT nextval('numbered_id_seq'), (SELECT nextval('numbers') + n) "
+        "FROM generate_series(60, 1, -1) n",
+        "SELECT n, v FROM generate_series(1, 60) n, "
+        "LATERAL (SELECT nextval('numbers') + 0 * n) t (v)",
+        "SELECT n, k, v FROM generate_series(1, 9) n, "
+        "LATERAL (SELECT k, nextval('numbers') FROM generate_series(n, 1, -1) k) t (k, v)",
+    ],
+)
+def test_correlated_subquery_calls_nextval_in_the_order_of_its_outer_rows(connections, query):
+    assert_same_order(connections, query)
+
+
+@large
+def test_union_calls_nextval_for_one_input_after_the_other(connections):
+    query = "(SELECT {} part, nextval('numbers') n FROM readings ORDER BY rank)"
+    union = f"{query.format(1)} UNION ALL {query.format(2)}"
+    sql = f"SELECT part, min(n), max(n) FROM ({union}) u GROUP BY part ORDER BY part"
+    assert_same_order(connections, sql)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT row_number() OVER () FROM generate_series(1, 1e12::bigint)",
+        "SELECT row_number() OVER () FROM (SELECT n FROM generate_series(1, 1e12::int8) n) t",
+        "SELECT n FROM generate_series(1, 1e12::bigint + (random() * 0)::int) n",
+    ],
+)
+def test_long_series_streams(connections, query):
+    assert connections[0].execute(f"{query} LIMIT 2").fetchall() == [(1,), (2,)]

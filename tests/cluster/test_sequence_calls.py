@@ -77,13 +77,14 @@ def test_failed_query_keeps_its_sequence_values(connections):
     [
         "ALTER TABLE t ALTER id TYPE bigint;"
         "SELECT setval(pg_get_serial_sequence('t', 'id'), 5e9::int8)",
-        "ALTER SEQUENCE t_id_seq MAXVALUE 999; SELECT setval('t_id_seq', 2), nextval('t_id_seq')",
-        "ALTER SEQUENCE t_id_seq CACHE 1 INCREMENT 5; SELECT setval('t_id_seq', 50, false)",
-        "ALTER SEQUENCE t_id_seq START 7; INSERT INTO t (n) SELECT setval('t_id_seq', 70)",
+        "ALTER TABLE t ALTER id TYPE bigint;"
+        "INSERT INTO t (n) SELECT 0 * setval('t_id_seq', 5e9::int8)",
         "ALTER SEQUENCE t_id_seq RENAME TO renamed; SELECT setval('renamed', 70)",
     ],
 )
-def test_setval_after_alter_sequence_belongs_to_the_transaction(connections, migration, ending):
+def test_setval_beyond_the_committed_bounds_belongs_to_the_transaction(
+    connections, migration, ending
+):
     results = []
     for connection in connections:
         connection.execute(
@@ -95,6 +96,29 @@ def test_setval_after_alter_sequence_belongs_to_the_transaction(connections, mig
         connection.execute("INSERT INTO t (n) VALUES (0)")
         results.append(connection.execute("SELECT * FROM t ORDER BY id, n").fetchall())
     assert results[0] == results[1]
+
+
+@pytest.mark.parametrize("ending", ["ROLLBACK", "ROLLBACK TO step; COMMIT", "COMMIT"])
+def test_setval_after_alter_sequence_repeats_no_value_of_another_session(
+    cluster, connections, ending
+):
+    migration = connections[0]
+    migration.execute("CREATE SEQUENCE numbers")
+    migration.execute("BEGIN; ALTER SEQUENCE numbers CACHE 20; SAVEPOINT step")
+    migration.execute("SELECT setval('numbers', 10); SELECT setval('numbers', nextval('numbers'))")
+    with cluster.connect() as other:
+        assert fetch_value(other, "SELECT nextval('s.numbers')") == 12
+    migration.execute(ending)
+    assert fetch_value(migration, "SELECT nextval('numbers')") == 13
+
+
+@pytest.mark.parametrize("position", ["2", "10, false"])
+def test_setval_after_alter_sequence_cannot_move_back(connections, position):
+    connection = connections[0]
+    connection.execute("CREATE SEQUENCE numbers; SELECT setval('numbers', 10)")
+    with expect_error("0A000"), connection.transaction():
+        connection.execute(f"ALTER SEQUENCE numbers CACHE 20; SELECT setval('numbers', {position})")
+    assert fetch_value(connection, "SELECT nextval('numbers')") == 11
 
 
 def test_setval_ignores_the_failure_of_a_reservation(connections):
@@ -115,3 +139,63 @@ def test_session_that_reads_the_past_cannot_change_a_sequence(start_cluster, cal
             connection.execute(f"SELECT {call}")
         connection.execute("RESET fenceline.as_of")
         assert fetch_value(connection, "SELECT nextval('numbers')") == 11
+
+
+@pytest.mark.parametrize(
+    "installation",
+    [
+        "ADD PARTITION p2 FOR VALUES IN (2), EXCHANGE PARTITION p2 WITH TABLE staging",
+        "ATTACH PARTITION staging FOR VALUES IN (2)",
+    ],
+)
+@pytest.mark.parametrize("row_id", ["DEFAULT", "100"])
+def test_staging_table_may_not_bring_its_own_identity_values(connections, installation, row_id):
+    connection = connections[0]
+    connection.execute(
+        f"""CREATE TABLE invoices (id int GENERATED ALWAYS AS IDENTITY, month int,
+                                   PRIMARY KEY (id, month)) PARTITION BY LIST (month);
+        ALTER TABLE invoices ADD PARTITION p1 FOR VALUES IN (1);
+        INSERT INTO invoices (month) VALUES (1);
+        CREATE TABLE staging (LIKE invoices INCLUDING ALL);
+        INSERT INTO staging OVERRIDING SYSTEM VALUE VALUES ({row_id}, 2)"""
+    )
+    if row_id == "DEFAULT":
+        with expect_error("55000"):
+            connection.execute(f"ALTER TABLE invoices {installation}")
+    else:
+        connection.execute(f"ALTER TABLE invoices {installation}")
+    ids = fetch_value(connection, "SELECT array_agg(id ORDER BY id) FROM invoices")
+    assert ids == ([1] if row_id == "DEFAULT" else [1, 100])
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        "id serial, root_id int DEFAULT currval('t_id_seq')",
+        "first_id int NOT NULL DEFAULT nextval('s.t_id_seq'), id int GENERATED ALWAYS AS IDENTITY",
+    ],
+)
+def test_default_can_name_the_sequence_of_its_new_table(connections, columns):
+    for connection in connections:
+        with expect_error("42P01"):
+            connection.execute(f"CREATE TABLE other ({columns})")
+        connection.execute(f"CREATE TABLE t ({columns})")
+        row = connection.execute("INSERT INTO t DEFAULT VALUES RETURNING *").fetchone()
+        assert row == ((1, 1) if "currval" in columns else (1, 2))
+
+
+@pytest.mark.xfail(reason="H701: the wrong savepoint owns it", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "ALTER SEQUENCE n MAXVALUE 999; SAVEPOINT step",
+        "ALTER SEQUENCE n RESTART 50; SAVEPOINT step; ALTER SEQUENCE n MAXVALUE 999",
+    ],
+)
+def test_setval_belongs_to_the_savepoint_of_the_last_alter_sequence(connections, steps):
+    values = []
+    for connection in connections:
+        connection.execute("CREATE SEQUENCE n MAXVALUE 100 CYCLE")
+        connection.execute(f"BEGIN; {steps}; SELECT setval('n', 500); ROLLBACK TO step; COMMIT")
+        values.append(fetch_value(connection, "SELECT nextval('n')"))
+    assert values[0] == values[1]

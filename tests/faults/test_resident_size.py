@@ -148,8 +148,5 @@ def test_concurrent_build_of_a_large_partition_stays_within_the_documented_size(
 
 
 @pytest.mark.uninstrumented("it measures resident memory")
-@pytest.mark.xfail(
-    reason="M94: 3% above the size in some runs", raises=AssertionError, strict=False
-)
 def test_blocking_build_of_a_large_partition_stays_within_the_documented_size(start_deployment):
     check_large_build_size(start_deployment, "CREATE INDEX ON lines (invoice)")

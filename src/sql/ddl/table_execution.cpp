@@ -8,6 +8,7 @@
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
+#include "sql/query/sequence_access.h"
 #include "sql/query/system_definition.h"
 #include "sql/query/table_locking.h"
 #include "sql/query/user_types.h"
@@ -24,6 +25,8 @@ struct TableAdditions {
   std::vector<std::pair<LikeClause, std::shared_ptr<const TableDefinition>>> sources;
   /// These need the ID of the table.
   std::vector<AddIdentity> sequences;
+  /// The defaults that name a sequence, which may be one of those.
+  std::vector<SetColumnDefault> sequence_defaults;
   /// The name and the expression of each generated column.
   std::vector<std::pair<std::string, std::string>> generations;
 };
@@ -50,7 +53,11 @@ Task<Result<std::string>> lock_target_schema(Environment& environment, const Tab
 }
 
 Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdditions& additions,
-                         const ColumnSpecification& specification) {
+                         ColumnSpecification specification) {
+  if (std::vector<std::string>& defaults = specification.default_expressions;
+      defaults.size() == 1 && specification.sequences.empty() &&
+      specification.generation_expressions.empty() && !list_sequence_names(defaults[0]).empty())
+    additions.sequence_defaults.push_back({specification.name, std::exchange(defaults, {})[0]});
   CO_ASSIGN_OR_RETURN(ColumnDefinition column, co_await make_column(environment, specification));
   column.initial_value = Null();
   std::ranges::copy(specification.constraints, std::back_inserter(additions.constraints));
@@ -250,10 +257,18 @@ Task<Status> execute(Environment& environment, const CreateTable& statement) {
   for (const auto& [like, source] : additions.sources)
     CO_RETURN_IF_ERROR(co_await copy_constraints(editor, like, *source));
   CO_ASSIGN_OR_RETURN(const TableState table, co_await finish_relation(environment, editor));
-  if (additions.sequences.empty() && foreign_keys.empty()) co_return Status();
+  if (additions.sequences.empty() && additions.sequence_defaults.empty() && foreign_keys.empty())
+    co_return Status();
   TableEditor owner(environment.get_transaction(), table);
   for (const AddIdentity& sequence : additions.sequences)
     CO_RETURN_IF_ERROR(co_await apply_action(environment, owner, sequence));
+  for (const SetColumnDefault& action : additions.sequence_defaults) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
+    CO_ASSIGN_OR_RETURN(ColumnDefinition* const column, owner.find_column(action.name));
+    CO_ASSIGN_OR_RETURN(std::tie(column->default_expression, std::ignore),
+                        co_await evaluate_default(environment, action.expression, column->type));
+    mark_own_default(*column);
+  }
   CO_RETURN_IF_ERROR(co_await add_constraints(environment, owner, foreign_keys));
   owner.finish();
   co_return Status();

@@ -24,14 +24,23 @@ void ReplacedCounters::find_altered_sequences(const Transaction& transaction) {
     const auto& altered = table.current->version->definition->sequence;
     if (committed && altered && committed->counter_id == altered->counter_id &&
         get_options(*committed) != get_options(*altered))
-      shared_counter_ids_.insert(altered->counter_id);
+      committed_definitions_.emplace(altered->counter_id, *committed);
   }
+}
+
+bool ReplacedCounters::has_shared_counter(const NamedSequence& sequence) const {
+  const std::scoped_lock lock(mutex_);
+  return committed_definitions_.contains(sequence.definition.counter_id);
 }
 
 void ReplacedCounters::replace_counter(NamedSequence& sequence, std::int64_t first_value) {
   const std::scoped_lock lock(mutex_);
   SequenceDefinition& definition = sequence.definition;
-  if (!shared_counter_ids_.contains(definition.counter_id)) return;
+  const auto shared = committed_definitions_.find(definition.counter_id);
+  if (shared == committed_definitions_.end()) return;
+  const SequenceDefinition& committed = shared->second;
+  if (committed.increment > 0 ? first_value <= committed.maximum : first_value >= committed.minimum)
+    return;
   const auto [entry, is_new] = replacements_.try_emplace(definition.counter_id, sequence);
   if (is_new) {
     entry->second.definition.counter_id = generate_random_bytes(definition.counter_id.size());

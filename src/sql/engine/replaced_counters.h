@@ -2,7 +2,6 @@
 
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "sql/query/sequence_allocator.h"
 
@@ -11,14 +10,17 @@ namespace fenceline {
 class Transaction;
 
 /// A sequence whose options the open transaction has changed shares its counter with the committed
-/// definition. As in PostgreSQL, a rollback must also undo a setval() that follows the change, so
-/// that call gives the sequence a new counter, as RESTART does.
+/// definition, which other sessions use. A position beyond the committed bounds must not survive a
+/// rollback, so setval() gives the sequence a new counter for it, as RESTART does. The other
+/// sessions cannot reach the values of that counter.
 class ReplacedCounters {
  public:
   /// Precedes the execution.
   void find_altered_sequences(const Transaction& transaction);
 
-  /// These two are thread-safe. `replace_counter` does nothing unless the counter is still shared.
+  /// These three are thread-safe. `replace_counter` does nothing unless the counter is still
+  /// shared, and `first_value` is beyond the end of the committed sequence.
+  bool has_shared_counter(const NamedSequence& sequence) const;
   void replace_counter(NamedSequence& sequence, std::int64_t first_value);
   void apply_replacement(NamedSequence& sequence) const;
 
@@ -27,8 +29,8 @@ class ReplacedCounters {
 
  private:
   mutable std::mutex mutex_;
-  std::set<std::string> shared_counter_ids_;
-  /// By the ID of the shared counter.
+  /// Both are by the ID of the shared counter.
+  std::map<std::string, SequenceDefinition> committed_definitions_;
   std::map<std::string, NamedSequence> replacements_;
 };
 

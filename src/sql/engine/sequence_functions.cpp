@@ -62,6 +62,25 @@ Value generate_value(Call call) {
   }
 }
 
+/// For a sequence with uncommitted options. On the shared counter, an earlier `position` would
+/// repeat values after a rollback. On a new one, it would repeat those that other sessions take
+/// before the commit.
+void check_forward_move(Call call, const NamedSequence& sequence, SequencePosition position) {
+  const LifoThreadPool::BlockingScope scope;
+  const SequencePosition current =
+      get_or_throw(run_to_completion(read_position(call.context, sequence.definition)));
+  const bool is_backward =
+      position.value == current.value
+          ? current.is_called && !position.is_called
+          : (position.value < current.value) == (sequence.definition.increment > 0);
+  if (!is_backward) return;
+  throw_error(
+      ErrorCode::kFeatureNotSupported,
+      "setval cannot move sequence \"{}\" back from {} to {} in the transaction that has changed "
+      "its options; commit first, or use ALTER SEQUENCE ... RESTART",
+      sequence.name, current.value, position.value);
+}
+
 Value set_value(Call call) {
   AccessedSequence sequence = get_sequence(call, kUpdatePrivilege);
   SequenceAllocator& allocator = *get_or_throw(get_allocator(call.context, "setval"));
@@ -75,6 +94,8 @@ Value set_value(Call call) {
                 sequence.name, definition.minimum, definition.maximum);
   }
   call.sequence_calls->counters.replace_counter(sequence, position.value);
+  if (call.sequence_calls->counters.has_shared_counter(sequence))
+    check_forward_move(call, sequence, position);
   while (true) {
     const auto [write, stores_position] = allocator.set_position(sequence, position);
     const Status status = wait_for_write(call, write);

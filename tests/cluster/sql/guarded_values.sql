@@ -11,6 +11,7 @@ SELECT id, count(*) FILTER (WHERE quantity <> 0 AND 10 / quantity > 1) OVER (ORD
 SELECT id, note !~ '^[0-9]+$' OR note::integer > 1 FROM lines;
 SELECT sum((n % 7 = 0 OR 10 / (n % 7) > 2)::integer * n) FROM generate_series(1, 10000) n;
 SELECT id, quantity = 1 OR 10 / quantity > 1 FROM lines;
+SELECT id, (quantity = 1 AND 10 / quantity > 1) OR (quantity = 2 AND 10 / quantity > 1) FROM lines;
 -- A condition does not fail for a row that EXCEPT removes.
 SELECT * FROM (SELECT quantity FROM lines EXCEPT SELECT 0) t WHERE 100 / quantity > 30;
 SELECT * FROM (SELECT n FROM generate_series(0, 5) n EXCEPT ALL SELECT 0 EXCEPT SELECT 1) t WHERE 100 / n > 30 AND 100 / (n - 1) > 30;

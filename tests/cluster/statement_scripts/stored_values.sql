@@ -32,3 +32,13 @@ SELECT array_length(CASE WHEN nextval('array_numbers') = 1 THEN ARRAY[7] ELSE '{
 SELECT array_upper(CASE WHEN nextval('array_numbers') = 2 THEN ARRAY[7] ELSE '{}' END, 1), currval('array_numbers')
 SELECT nextval('array_numbers'), currval('array_numbers') FROM code_lists ORDER BY id LIMIT 1
 SELECT max(n), currval('array_numbers') FROM generate_series(1, nextval('array_numbers')) n
+SELECT '2026-03-08 10:00'::interval
+SELECT '2026-03-08'::interval
+SELECT '03-08-2026'::interval
+SELECT '1-3 -8 10:00'::interval::text, '-1-3 +8 10:00'::interval::text
+INSERT INTO numbered_invoices (number) VALUES ((SELECT memo || currval('numbered_invoices_id_seq') FROM rounded WHERE id = 1)) RETURNING *
+INSERT INTO numbered_invoices (number, copy) VALUES ((SELECT lastval()), (SELECT max(id) + lastval() FROM rounded)) RETURNING *
+INSERT INTO numbered_invoices (number, copy) VALUES ((SELECT memo FROM rounded WHERE id = 1 ORDER BY random() LIMIT 1), (SELECT nextval('numbered_invoices_id_seq'))) RETURNING *
+INSERT INTO numbered_invoices (number, copy) VALUES ((SELECT currval('array_numbers')), (SELECT count(*) FROM rounded WHERE id = currval('array_numbers'))) RETURNING *
+INSERT INTO numbered_invoices (copy) VALUES ((SELECT id FROM rounded WHERE id = 100 + currval('array_numbers') ORDER BY id LIMIT 1)) RETURNING *
+SELECT nextval('array_numbers'), (SELECT currval('array_numbers')), 1.50, (SELECT nextval('array_numbers')), lastval()

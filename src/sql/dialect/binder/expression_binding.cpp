@@ -125,14 +125,13 @@ Bound bind_cast(const Expression& expression, Scope& scope) {
   Bound value = operand.kind == kArray && type.is_array
                     ? bind_array(operand, scope, get_element_type(type))
                     : bind_expression(operand, scope);
-  // In PostgreSQL, an untyped parameter gets the domain as its type, whose input never truncates.
-  const std::span declared_types = binder.context.parameter_types;
-  const bool is_domain_input =
-      target.domain != nullptr && value->kind == BoundKind::kParameter &&
-      (value->index >= declared_types.size() || is_unknown(declared_types[value->index])) &&
-      (is_unknown(value->type) || value->type == get_base_type(type));
-  value = coerce(binder, value, type,
-                 is_domain_input ? CastContext::kAssignment : CastContext::kExplicit);
+  // As in PostgreSQL, an untyped parameter gets the length of a domain, which its input checks.
+  if (target.domain != nullptr && type.max_length != 0 && value->kind == BoundKind::kParameter &&
+      is_unknown(binder.statement.parameter_types[value->index])) {
+    binder.statement.parameter_types[value->index] = type;
+    value = apply_inferred_type(binder, value);
+  }
+  value = coerce(binder, value, type, CastContext::kExplicit);
   if (target.domain != nullptr) value = check_domain_value(binder, value, *target.domain);
   value = binder.copy_with(value, &BoundExpression::is_cast_result, true);
   value = binder.copy_with(value, &BoundExpression::domain, target.domain);

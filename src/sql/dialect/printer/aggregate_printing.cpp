@@ -96,10 +96,6 @@ AggregateCall::AggregateCall(const BoundExpression& call, Printer& printer)
 
 void AggregateCall::print_order(const BoundExpression& call, Printer& printer) {
   std::vector<SortKey> keys;
-  if (clauses_.order_by.empty() && !clauses_.is_distinct && !clauses_.window &&
-      depends_on_input_order(name_)) {
-    keys = get_input_order(printer);
-  }
   for (const auto& [key, is_descending, has_nulls_first] : clauses_.order_by) {
     // With DISTINCT, DuckDB requires the text of the argument, and each subquery has new aliases.
     const bool is_argument = clauses_.is_distinct && arguments_[0].type == key->type &&
@@ -108,6 +104,10 @@ void AggregateCall::print_order(const BoundExpression& call, Printer& printer) {
         {make_sort_key(is_argument ? arguments_[0]
                                    : apply_filter_guard(key, print_expression(key, printer))),
          is_descending, has_nulls_first});
+  }
+  if (!clauses_.is_distinct && !clauses_.window && depends_on_input_order(name_)) {
+    std::ranges::copy(keys.empty() ? get_input_order(printer) : get_tie_order(printer),
+                      std::back_inserter(keys));
   }
   order_sql_ = format_order_by(keys);
 }

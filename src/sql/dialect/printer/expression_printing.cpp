@@ -82,7 +82,9 @@ TypedSql print_by_kind(const BoundExpression& node, Printer& printer) {
     case kCast:
       return print_cast(node, printer);
     case kCall:
-      return printer.is_correlated && is_volatile_function(node.name)
+      return (printer.is_correlated && is_volatile_function(node.name)) ||
+                     (printer.delays_sequence_calls &&
+                      (takes_sequence(node.name) || node.name == "lastval"))
                  ? make_null_unless({"pg_for_each_outer_row()"}, print_call(node, printer))
                  : print_call(node, printer);
     case kGenericCall:
@@ -176,7 +178,8 @@ std::vector<Bound> find_nodes(std::span<const Bound> expressions, BoundKind kind
 std::string print_condition(std::string_view keyword, Bound condition, Printer& printer) {
   if (condition == nullptr) return "";
   const auto add_conjuncts = [&](this const auto& self, Bound node) -> void {
-    if (node->kind == BoundKind::kAny) printer.filter_conjuncts.insert(node);
+    if (node->kind == BoundKind::kAny || node->kind == BoundKind::kOr)
+      printer.filter_conjuncts.insert(node);
     if (node->kind == BoundKind::kAnd) std::ranges::for_each(node->arguments, self);
   };
   // A condition of HAVING can be a group key, whose SQL it must equal.

@@ -29,8 +29,14 @@ PrintedSource add_alias(const PrintedQuery& item, Printer& printer) {
 /// DuckDB's table function streams the series, which may therefore have any length.
 PrintedQuery print_integer_series(const BoundExpression& call, Printer& printer) {
   std::vector<std::string> arguments(3, "1");
-  for (std::size_t index = 0; index < call.arguments.size(); ++index)
-    arguments[index] = convert(print_expression(call.arguments[index], printer), kBigintType).sql;
+  for (std::size_t index = 0; index < call.arguments.size(); ++index) {
+    // DuckDB evaluates an argument whenever it plans the statement, unless that has a variable, as
+    // the lambda for a volatile one does.
+    arguments[index] =
+        evaluate_once(convert(print_expression(call.arguments[index], printer), kBigintType),
+                      std::identity())
+            .sql;
+  }
   // With a negative step, the complements of the elements ascend.
   const std::string sort_key =
       call.arguments.size() < 3
@@ -88,9 +94,11 @@ PrintedQuery print_function(const BoundFrom& item, Printer& printer) {
     query.sql = fmt::format("SELECT {}, CAST(1 AS BIGINT)", query.columns[0].sql);
   } else {
     const BoundExpression& call = *first->arguments[0];
-    // DuckDB evaluates the arguments of a table function whenever it plans the statement.
+    // The sort key of a series repeats its step.
+    const bool has_volatile_step =
+        call.arguments.size() == 3 && call.arguments[2]->flags.is_volatile;
     query = call.name == "generate_series" && is_integer(first->type) && !item.has_ordinality &&
-                    !call.flags.is_volatile
+                    !has_volatile_step
                 ? print_integer_series(call, printer)
                 : print_arrays(item, printer);
     query.order = {{item.functions.size()}};
@@ -123,15 +131,23 @@ bool is_native_join_term(const BoundExpression& term, SourceId first_source, Sou
          (term.kind == BoundKind::kComparison && !(subquery_reads_left && subquery_reads_right));
 }
 
+bool reads_outer_column(Bound condition, const Printer& printer) {
+  bool is_found = false;
+  if (condition != nullptr && printer.level != nullptr) {
+    visit_columns(*condition,
+                  [&](Bound column) { is_found |= column->source < printer.level->query.source; });
+  }
+  return is_found;
+}
+
 /// DuckDB's joins accept few conditions with a subquery, an outer column or a LATERAL input. A
 /// filter within the right input may be any condition, but is slower.
 bool needs_lateral_filter(const BoundFrom& join, const Printer& printer) {
-  if (join.right->kind == BoundFromKind::kJoin) return false;
-  bool reads_outer_column = false;
-  if (join.condition != nullptr && printer.level != nullptr) {
-    visit_columns(*join.condition, [&](Bound column) {
-      reads_outer_column |= column->source < printer.level->query.source;
-    });
+  const bool is_correlated = reads_outer_column(join.condition, printer);
+  if (join.right->kind == BoundFromKind::kJoin || join.join_kind == JoinKind::kRight) {
+    return (join.join_kind == JoinKind::kLeft || join.join_kind == JoinKind::kRight) &&
+           is_correlated && join.condition->flags.has_subquery &&
+           !join.condition->flags.is_volatile;
   }
   const BoundFrom* first = &join;
   while (first->kind == BoundFromKind::kJoin) first = first->left;
@@ -146,11 +162,11 @@ bool needs_lateral_filter(const BoundFrom& join, const Printer& printer) {
     if (!reads_left) return false;
   }
   if (join.join_kind != JoinKind::kLeft)
-    return join.join_kind == JoinKind::kInner && join.right->is_lateral && reads_outer_column;
+    return join.join_kind == JoinKind::kInner && join.right->is_lateral && is_correlated;
   const auto is_native = [&](Bound term) {
     return is_native_join_term(*term, first->source, join.right->source);
   };
-  return join.right->is_lateral || (reads_outer_column && join.condition->flags.has_subquery) ||
+  return join.right->is_lateral || (is_correlated && join.condition->flags.has_subquery) ||
          !std::ranges::all_of(get_conjuncts(join.condition), is_native);
 }
 
@@ -167,6 +183,25 @@ std::string print_join_condition(Bound condition, Printer& printer) {
     terms.push_back(std::move(value.sql));
   }
   return fmt::format("({})", fmt::join(terms, " AND "));
+}
+
+/// Returns the rows of `input`, whose SQL is `sql`, that satisfy `condition`, and makes its sources
+/// read those.
+std::string filter_input(const BoundFrom* input, std::string_view sql, std::string_view condition,
+                         Printer& printer) {
+  std::vector<std::string*> values;
+  PrintedQuery query;
+  visit_sources({&input, 1}, [&](const BoundFrom& item) {
+    for (TypedSql& column : printer.sources[item.source].columns) values.push_back(&column.sql);
+    for (SortKey& key : printer.sources[item.source].row_order) values.push_back(&key.sql);
+  });
+  for (const std::string* value : values) query.columns.push_back({*value});
+  query.sql =
+      fmt::format("SELECT {} FROM {} WHERE {}", format_select_list(query.columns), sql, condition);
+  PrintedSource source = make_source(query, printer);
+  for (std::size_t index = 0; index < values.size(); ++index)
+    *values[index] = source.columns[index].sql;
+  return std::move(source.sql);
 }
 
 std::string print_join(const BoundFrom& join, Printer& printer) {
@@ -186,7 +221,13 @@ std::string print_join(const BoundFrom& join, Printer& printer) {
       std::exchange(printer.is_correlated, printer.is_correlated || is_filtered);
   std::string condition = print_join_condition(join.condition, printer);
   printer.is_correlated = was_correlated;
-  if (is_filtered) {
+  if (is_filtered && join.join_kind == JoinKind::kRight)
+    return fmt::format("({} LEFT JOIN {} ON true)", right,
+                       filter_input(join.left, left, condition, printer));
+  if (is_filtered && join.right->kind == BoundFromKind::kJoin) {
+    right = filter_input(join.right, right, std::exchange(condition, "true"), printer);
+  } else if (is_filtered) {
+    // The alias stays, with the row ID of a locked table.
     right =
         fmt::format("(SELECT * FROM {} WHERE {}) AS {}", right, std::exchange(condition, "true"),
                     printer.sources[join.right->source].alias);

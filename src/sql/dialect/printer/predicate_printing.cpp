@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "sql/dialect/printer/comparison.h"
 #include "sql/dialect/printer/printer.h"
 
@@ -160,6 +162,19 @@ TypedSql print_negation(Bound operand, Printer& printer) {
                   print_expression(operand, printer).sql);
 }
 
+/// Whether each term of the kOr `node` has one conjunct that can fail.
+bool shares_fallible_term(const BoundExpression& node) {
+  return std::ranges::any_of(get_conjuncts(node.arguments[0]), [&](Bound shared) {
+    check_statement_limits();
+    return shared->flags.can_fail &&
+           std::ranges::all_of(node.arguments.subspan(1), [&](const Bound& term) {
+             return std::ranges::any_of(get_conjuncts(term), [&](Bound conjunct) {
+               return are_equal(*conjunct, *shared);
+             });
+           });
+  });
+}
+
 }  // namespace
 
 TypedSql print_predicate(const BoundExpression& node, Printer& printer) {
@@ -177,10 +192,15 @@ TypedSql print_predicate(const BoundExpression& node, Printer& printer) {
                       fmt::join(std::span(keys).subspan(1), ", "));
     }
     case kAnd:
-    case kOr:
+    case kOr: {
+      std::vector<TypedSql> terms = print_expressions(node.arguments, printer);
+      // In a value, DuckDB would evaluate the shared term first.
+      if (node.kind == kOr && !printer.filter_conjuncts.contains(&node) &&
+          shares_fallible_term(node))
+        terms[0] = make_null_unless({"pg_opaque_true()"}, std::move(terms[0]));
       return make_sql(kBooleanType, "({})",
-                      fmt::join(get_sql_list(print_expressions(node.arguments, printer)),
-                                node.kind == kAnd ? " AND " : " OR "));
+                      fmt::join(get_sql_list(terms), node.kind == kAnd ? " AND " : " OR "));
+    }
     case kNot:
       return print_negation(node.arguments[0], printer);
     case kIs:

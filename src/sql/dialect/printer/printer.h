@@ -102,6 +102,8 @@ struct Printer {
   QueryLevel* level = nullptr;
   /// Whether the innermost query or function in FROM reads outer columns.
   bool is_correlated = false;
+  /// Whether the sequence calls must await an outer row that their query does not read.
+  bool delays_sequence_calls = false;
   /// The size of the SQL of the outermost LIMIT.
   std::optional<std::size_t> limit_size;
   std::size_t alias_count = 0;
@@ -110,7 +112,7 @@ struct Printer {
   std::size_t volatile_subquery_count = 0;
   /// Counts the set-returning calls in select lists, whose rows have an order.
   std::size_t sequence_count = 0;
-  /// The kAny conditions that only select rows, so that an unknown result equals false.
+  /// The kAny and kOr conditions that only select rows, so that an unknown result equals false.
   std::set<Bound> filter_conjuncts;
 };
 
@@ -177,6 +179,11 @@ std::vector<SortKey> get_input_order(const Printer& printer);
 /// Whether PostgreSQL reads the rows of the current level in that order with any plan, and DuckDB
 /// may not.
 bool can_lose_input_order(const Printer& printer);
+/// That order if the current level has one FROM item, and otherwise nothing.
+/// PostgreSQL does not sort such an input again by its own first keys, so ties keep their order.
+std::vector<SortKey> get_tie_order(const Printer& printer);
+/// Whether the windows of the current level read the rows of a function in order without a sort.
+bool has_streamed_windows(const Printer& printer);
 /// The order in which the windows of `calls` leave the rows. Empty unless it is the same for all
 /// that sort.
 std::vector<SortKey> print_window_order(std::span<const Bound> calls, Printer& printer);
@@ -201,6 +208,11 @@ PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use
 /// Returns `WITH ... `, or nothing. `depth` is that of the query that has the clause.
 std::string print_with(std::span<const BoundCommonTable* const> tables, std::size_t depth,
                        Printer& printer);
+
+// single_row_printing.cpp
+/// DuckDB runs a subquery before the other columns of its row. Returns nothing unless `query` is
+/// one row in which a volatile subquery follows a call of nextval() or setval().
+std::optional<PrintedQuery> print_dependent_row(const BoundQuery& query, Printer& printer);
 
 // set_operation_printing.cpp
 /// Omits ORDER BY, LIMIT and OFFSET. `is_order_used` says whether the order of the rows matters.

@@ -148,13 +148,17 @@ PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use
   const bool is_order_used =
       query.order_by.empty() &&
       (use == QueryUse::kOrderedRows || query.limit != nullptr || query.offset != nullptr);
-  PrintedQuery result =
-      query.form == QueryForm::kSelect
-          ? print_select(query, use, printer)
-          : sort_and_limit(query.form == QueryForm::kValues
-                               ? print_values(query, is_order_used, printer)
-                               : print_set_operation(query, is_order_used, printer),
-                           query, use, printer);
+  PrintedQuery result;
+  if (std::optional<PrintedQuery> row = print_dependent_row(query, printer)) {
+    result = *std::move(row);
+  } else if (query.form == QueryForm::kSelect) {
+    result = print_select(query, use, printer);
+  } else {
+    result = sort_and_limit(query.form == QueryForm::kValues
+                                ? print_values(query, is_order_used, printer)
+                                : print_set_operation(query, is_order_used, printer),
+                            query, use, printer);
+  }
   result.sql.insert(0, with);
   printer.is_correlated = was_correlated;
   return result;

@@ -69,7 +69,7 @@ class SelectPrinter {
   /// Returns the clauses from QUALIFY on. With `keeps_skipped_rows`, they also yield the rows
   /// before the offset.
   std::string print_limits(const std::string& order, bool keeps_skipped_rows = false);
-  /// `input_order` is that of a query without ORDER BY.
+  /// The keys of `input_order` follow those of ORDER BY.
   PrintedQuery assemble_query(std::vector<SortKey> input_order, QueryUse use);
 
   const BoundQuery& query_;
@@ -84,6 +84,7 @@ class SelectPrinter {
   /// What `project_sorted_rows` has done.
   bool has_sorted_rows_ = false;
   bool has_printed_limit_ = false;
+  bool has_later_join_ = false;
 };
 
 void SelectPrinter::add_row_id_column() {
@@ -245,13 +246,18 @@ void SelectPrinter::check_limited_sequence_calls() const {
 void SelectPrinter::project_sorted_rows(std::vector<Bound> window_calls) {
   std::vector<Bound> inputs = std::move(window_calls);
   // The join that implements a subquery would reorder the sorted rows.
+  std::vector<Bound> effectful_subqueries;
+  bool& has_later_join = has_later_join_;
   const auto add_subqueries = [&](this const auto& self, Bound node) -> void {
-    if (node->subquery != nullptr && !has_effect(node)) return inputs.push_back(node);
-    const bool defines_variable = node->kind == BoundKind::kLet || node->kind == BoundKind::kAny ||
-                                  node->kind == BoundKind::kAll;
-    if (node->subquery == nullptr && node->call == nullptr)
-      std::ranges::for_each(node->arguments.first(defines_variable ? 1 : node->arguments.size()),
-                            self);
+    if (node->subquery != nullptr)
+      return (has_effect(node) ? effectful_subqueries : inputs).push_back(node);
+    if (node->call != nullptr) return;
+    // A later argument of these kinds can read a variable, which a projection cannot.
+    if (node->kind != BoundKind::kLet && node->kind != BoundKind::kAny &&
+        node->kind != BoundKind::kAll)
+      return void(std::ranges::for_each(node->arguments, self));
+    self(node->arguments[0]);
+    has_later_join |= node->arguments.back()->flags.has_subquery;
   };
   for (std::size_t index = 0; index < query_.outputs.size(); ++index) {
     const Bound output = query_.outputs[index].expression;
@@ -272,6 +278,8 @@ void SelectPrinter::project_sorted_rows(std::vector<Bound> window_calls) {
     keys = get_input_order(printer_);
   for (const auto& [index, is_descending, has_nulls_first] : query_.order_by)
     keys.push_back({print_key(index), is_descending, has_nulls_first});
+  if (!query_.order_by.empty() && !query_.is_grouped)
+    std::ranges::copy(get_tie_order(printer_), std::back_inserter(keys));
   const std::string order = format_order_by(keys);
   if (query_.is_distinct) {
     level_.clauses += fmt::format(" QUALIFY row_number() OVER (PARTITION BY {}{}) = 1",
@@ -284,6 +292,15 @@ void SelectPrinter::project_sorted_rows(std::vector<Bound> window_calls) {
   level_.clauses += can_limit_sorted_rows() ? print_limits(order, true) : order;
   has_printed_limit_ = can_limit_sorted_rows();
   has_sorted_rows_ = true;
+  project_values({}, printer_);
+  if (effectful_subqueries.empty()) return;
+  // These run for the sorted rows, whose numbers then restore the order. Each projection keeps the
+  // columns of the query's own source.
+  std::vector<TypedSql>& kept_columns = printer_.sources[query_.source].columns;
+  kept_columns.push_back({"row_number() OVER ()", kBigintType});
+  project_values({}, printer_);
+  project_expressions(effectful_subqueries, printer_);
+  level_.clauses += " ORDER BY " + kept_columns.back().sql;
   project_values({}, printer_);
 }
 
@@ -384,14 +401,16 @@ std::string SelectPrinter::print_limits(const std::string& order, bool keeps_ski
 
 PrintedQuery SelectPrinter::assemble_query(std::vector<SortKey> input_order, QueryUse use) {
   const bool is_sorted = !query_.order_by.empty();
-  std::vector<SortKey> keys = is_sorted ? std::vector<SortKey>() : std::move(input_order);
+  std::vector<SortKey> keys;
   for (const auto& [index, is_descending, has_nulls_first] : query_.order_by)
     keys.push_back({get_sort_key(index), is_descending, has_nulls_first});
+  std::ranges::move(input_order, std::back_inserter(keys));
   add_element_keys(keys);
   const bool is_limited = query_.limit != nullptr || query_.offset != nullptr;
   const bool is_correlated = query_.is_correlated();
   // Another sort would reorder the ties, whose sequence values ascend.
-  const bool is_in_order = has_sorted_rows_ && !is_correlated && !query_.keeps_ties;
+  const bool is_in_order =
+      has_sorted_rows_ && !has_later_join_ && !is_correlated && !query_.keeps_ties;
   const bool sorts_rows =
       !is_in_order &&
       (is_sorted || !query_.distinct_on.empty() || ((needs_sort_ || is_correlated) && is_limited) ||
@@ -452,8 +471,10 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
   localize_window_columns(window_calls, localized, printer_);
   print_outputs();
   if (!projects_groups) print_having(use);
-  if (!query_.order_by.empty() || (query_.is_distinct && query_.distinct_on.empty()))
-    return assemble_query({}, use);
+  if (query_.is_distinct && query_.distinct_on.empty()) return assemble_query({}, use);
+  if (!query_.order_by.empty())
+    return assemble_query(query_.is_grouped ? std::vector<SortKey>() : get_tie_order(printer_),
+                          use);
   if (!level_.has_sorting_windows)
     return assemble_query(query_.is_grouped ? std::vector<SortKey>() : get_input_order(printer_),
                           use);

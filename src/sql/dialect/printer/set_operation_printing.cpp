@@ -2,6 +2,7 @@
 #include <array>
 #include <ranges>
 
+#include "sql/dialect/binder/call_effects.h"
 #include "sql/dialect/printer/comparison.h"
 #include "sql/dialect/printer/printer.h"
 
@@ -100,6 +101,9 @@ PrintedQuery print_numbered_input(const BoundQuery& input, std::int64_t input_in
   }
   const bool has_order = !query.order.empty() || printer.sequence_count > sequence_count;
   source.columns.push_back(make_constant(kBigintType, input_index));
+  // Without another sort, the effects of one input precede those of the next.
+  if (!query.needs_sort && !input.is_correlated() && has_output_with_effect(input))
+    source.row_order.clear();
   source.columns.push_back(
       has_order ? make_sql(kBigintType, "row_number() OVER ({})", format_order_by(source.row_order))
                 : make_constant(kBigintType, std::int64_t{0}));

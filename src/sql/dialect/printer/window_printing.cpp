@@ -103,7 +103,8 @@ std::string print_offset(Bound expression, const std::optional<TypedSql>& range_
   return reject_null(offset, sql);
 }
 
-std::string print_order_and_frame(const BoundWindow& window, Printer& printer) {
+std::string print_order_and_frame(std::string_view function_name, const BoundWindow& window,
+                                  Printer& printer) {
   const BoundFrame frame = window.frame.value_or(BoundFrame());
   const bool has_offsets = frame.start_offset != nullptr || frame.end_offset != nullptr;
   std::optional<TypedSql> range_key;
@@ -114,6 +115,12 @@ std::string print_order_and_frame(const BoundWindow& window, Printer& printer) {
     keys.push_back(
         {range_key ? range_key->sql : make_sort_key(value), is_descending, has_nulls_first});
   }
+  // Further keys must not change the peers that a frame includes.
+  const bool ignores_frame = function_name == "row_number" || function_name == "ntile" ||
+                             function_name == "lag" || function_name == "lead";
+  if (!keys.empty() && !printer.level->query.is_grouped &&
+      (window.frame ? reads_by_position(function_name, window) : ignores_frame))
+    std::ranges::copy(get_tie_order(printer), std::back_inserter(keys));
   if (!window.frame) return format_order_by(keys);
   // DuckDB returns rows for such a frame if it ends before it starts.
   if (frame.exclusion == "ties" && has_offsets && frame.start == frame.end)
@@ -177,9 +184,9 @@ std::string print_over_clause(const BoundExpression& call, Printer& printer) {
                  make_sort_key(print_expression(key, printer));
   }
   printer.level->has_sorting_windows |= !can_stream(window);
-  std::string order_and_frame = print_order_and_frame(window, printer);
+  std::string order_and_frame = print_order_and_frame(call.name, window, printer);
   if (window.order_by.empty() && printer.level->query.group_keys.empty() &&
-      reads_by_position(call.name, window)) {
+      reads_by_position(call.name, window) && !has_streamed_windows(printer)) {
     const std::string order = format_order_by(get_input_order(printer));
     if (!order.empty() && !window.frame)
       order_and_frame = " ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING";

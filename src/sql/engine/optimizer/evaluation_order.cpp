@@ -1,14 +1,22 @@
 #include "sql/engine/optimizer/evaluation_order.h"
 
 #include <algorithm>
+#include <duckdb/function/aggregate_function.hpp>
 #include <duckdb/main/config.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_limit.hpp>
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
+#include <duckdb/planner/operator/logical_order.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
+#include <duckdb/planner/operator/logical_window.hpp>
 #include <duckdb/planner/subquery/flatten_dependent_join.hpp>
 #include <mutex>
 #include <ranges>
@@ -145,11 +153,47 @@ bool calls_volatile_session_function(const ExpressionPointer& expression) {
 
 /// Makes functions such as nextval() get the rows in their order. DuckDB runs the pipeline of a
 /// barrier as one task, and without buffers that reorder chunks, unless its rows have no order.
-void serialize_session_calls(OperatorPointer& plan) {
-  for (OperatorPointer& child : plan->children) serialize_session_calls(child);
-  if (plan->children.size() == 1 &&
-      std::ranges::any_of(plan->expressions, calls_volatile_session_function))
-    add_barrier(plan->children[0]);
+/// Returns whether `plan` has such a call.
+bool serialize_session_calls(OperatorPointer& plan) {
+  bool is_found = false;
+  for (OperatorPointer& child : plan->children) is_found |= serialize_session_calls(child);
+  if (is_found && plan->type == LogicalOperatorType::LOGICAL_UNION)
+    plan->Cast<duckdb::LogicalSetOperation>().allow_out_of_order = false;
+  if (plan->children.size() != 1 ||
+      std::ranges::none_of(plan->expressions, calls_volatile_session_function))
+    return is_found;
+  add_barrier(plan->children[0]);
+  return true;
+}
+
+/// A correlated subquery gets its outer rows in any order. Sorts the input of each projection with
+/// a volatile session function by the numbers of those rows, and keeps the order of the rows of
+/// each.
+void sort_by_outer_rows(OperatorPointer& plan, duckdb::Binder& binder) {
+  for (OperatorPointer& child : plan->children) sort_by_outer_rows(child, binder);
+  if (plan->type != LogicalOperatorType::LOGICAL_PROJECTION ||
+      std::ranges::none_of(plan->expressions, calls_volatile_session_function))
+    return;
+  duckdb::vector<duckdb::BoundOrderByNode> keys;
+  const auto add_key = [&](ExpressionPointer key) {
+    keys.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST,
+                      std::move(key));
+  };
+  for (const ExpressionPointer& expression : plan->expressions) {
+    if (expression->GetAlias() == "delim_index") add_key(expression->Copy());
+  }
+  if (keys.empty()) return;
+  auto number = duckdb::make_uniq<duckdb::BoundWindowExpression>(
+      duckdb::ExpressionType::WINDOW_ROW_NUMBER, duckdb::LogicalType::BIGINT, nullptr, nullptr);
+  number->start = duckdb::WindowBoundary::UNBOUNDED_PRECEDING;
+  number->end = duckdb::WindowBoundary::CURRENT_ROW_ROWS;
+  auto window = duckdb::make_uniq<duckdb::LogicalWindow>(binder.GenerateTableIndex());
+  window->expressions.push_back(std::move(number));
+  add_key(duckdb::make_uniq<duckdb::BoundColumnRefExpression>(
+      duckdb::LogicalType::BIGINT, duckdb::ColumnBinding(window->window_index, 0)));
+  window->AddChild(std::move(plan->children[0]));
+  plan->children[0] = duckdb::make_uniq<duckdb::LogicalOrder>(std::move(keys));
+  plan->children[0]->AddChild(std::move(window));
 }
 
 }  // namespace
@@ -167,7 +211,10 @@ void restrict_evaluation_order(duckdb::DatabaseInstance& database) {
   std::call_once(has_callback,
                  [] { duckdb::FlattenDependentJoins::is_volatile = has_outer_row_marker; });
   auto& extension = duckdb::DBConfig::GetConfig(database).optimizer_extensions.emplace_back();
-  extension.pre_optimize_function = [](auto&, auto& plan) { protect_volatile_expressions(plan); };
+  extension.pre_optimize_function = [](auto& input, auto& plan) {
+    protect_volatile_expressions(plan);
+    sort_by_outer_rows(plan, input.optimizer.binder);
+  };
   extension.optimize_function = [](auto&, auto& plan) {
     finish_filters(plan);
     serialize_session_calls(plan);
