@@ -55,8 +55,8 @@ class LeaseKeeper {
   void stop_acquiring() { earliest_acquisition_ = TimePoint::max(); }
   /// Lets renewals record the slots below `next_slot`, which are uncontested.
   void finalize_slots(SlotIndex next_slot);
-  /// Lets renewals name `pointer`, which this server has written to `checkpoint`. The first of them
-  /// that succeeds makes its slots final.
+  /// Lets renewals name `pointer`, whose snapshot this server has written. The first of them that
+  /// succeeds makes its slots final.
   void record_checkpoint(const proto::CheckpointPointer& pointer);
   /// See `proto::Lease::backup_time`. The holder's next renewal stores `time`.
   void record_backup_time(absl::Time time) { backup_time_ = absl::ToUnixMicros(time); }

@@ -104,6 +104,21 @@ Task<std::optional<SharedBytes>> FillFetcher::read_stored_metadata(const FillSou
   co_return bytes;
 }
 
+Task<> FillFetcher::discard_incomplete_piece(const BlockPiece& piece) {
+  const auto open_pieces = [&] {
+    return PieceReader(cache_.get_local_reader(), /*may_block=*/true)
+        .open_pieces(piece.id.object, piece.layout.columns, piece.id.offset);
+  };
+  const PieceReader::OpenPieces pieces = co_await run_on(disk_.get_fill_executor(), open_pieces);
+  for (const PieceReader::OpenPiece& open : pieces) {
+    const auto has_group = [&](const Extent& extent) {
+      return open.directory->find_group(extent).has_value();
+    };
+    if (open.stored.id == piece.id && !std::ranges::all_of(piece.extents, has_group))
+      disk_.get_resident_store().record_loss(open.stored);
+  }
+}
+
 Task<Result<SharedBytes>> FillFetcher::derive_section(const FillSource& source) {
   static SourceCounters counters("manifest");
   static SourceCounters peer_counters("peer");

@@ -33,6 +33,9 @@ class FillFetcher {
 
   /// Returns the manifest section or the index directory of `source`, unless the disk lacks it.
   Task<std::optional<SharedBytes>> read_stored_metadata(const FillSource& source);
+  /// Makes the stored form of `piece` count as lost if it lacks one of its row groups. The ID of a
+  /// piece does not show its gaps, and a restore brings back the row groups of those.
+  Task<> discard_incomplete_piece(const BlockPiece& piece);
 
  private:
   Task<Result<SharedBytes>> derive_section(const FillSource& source);

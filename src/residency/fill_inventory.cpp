@@ -83,17 +83,23 @@ auto FillInventory::take_listing() -> std::optional<Listing> {
   return std::nullopt;
 }
 
-void FillInventory::complete_listing(const Listing& listing, std::vector<ListedPiece> pieces) {
+bool FillInventory::complete_listing(const Listing& listing, std::vector<ListedPiece> pieces) {
   Entry* entry = find_unlisted_entry(listing.table, listing.source.compute_key());
-  if (entry == nullptr || entry->source.columns != listing.source.columns) return;
+  if (entry == nullptr || entry->source.columns != listing.source.columns) return false;
   remove_demands(*entry);
   entry->block_pieces = std::move(pieces);
   add_demands(*entry);
   invalidate_progress(listing.table);
+  return true;
 }
 
 const FillSource& FillInventory::get_source(const PieceId& piece) const {
-  return entries_by_piece_.at(piece).front()->source;
+  const auto find_demanded_size = [&](const Entry* entry) -> std::uint64_t {
+    if (!entry->block_pieces) return 0;
+    const auto listed = std::ranges::find(*entry->block_pieces, piece, &ListedPiece::id);
+    return listed != entry->block_pieces->end() ? listed->estimated_size : 0;
+  };
+  return std::ranges::max(entries_by_piece_.at(piece), {}, find_demanded_size)->source;
 }
 
 void FillInventory::handle_piece_change(const PieceId& piece) {

@@ -36,10 +36,11 @@ class FillInventory {
   bool has_listings() const { return !listings_.empty(); }
   /// Also counts the manifests whose section is not yet stored.
   bool has_unlisted_blocks() const { return unlisted_count_ > 0; }
-  /// `pieces` is the result of `list_block_pieces`. Ignores a manifest that is no longer planned.
-  void complete_listing(const Listing& listing, std::vector<ListedPiece> pieces);
+  /// `pieces` is the result of `list_block_pieces`. Ignores a manifest that is no longer planned,
+  /// and returns false then.
+  bool complete_listing(const Listing& listing, std::vector<ListedPiece> pieces);
 
-  /// Returns a source that demands `piece`, which is planned.
+  /// Returns the source that demands the most row groups of `piece`, which is planned.
   const FillSource& get_source(const PieceId& piece) const;
   /// Call it after the scheduler has stored, evicted or lost `piece`.
   void handle_piece_change(const PieceId& piece);

@@ -209,9 +209,17 @@ Task<> Filler::update_table(TableId id) {
 
 /// If the section is lost, it is loaded and listed again.
 Task<> Filler::list_blocks(FillInventory::Listing listing) {
-  if (const auto metadata = co_await fetcher_.read_stored_metadata(listing.source))
-    inventory_.complete_listing(
-        listing, summarize_pieces(list_block_pieces(listing.source, metadata->get_view())));
+  std::vector<BlockPiece> pieces;
+  if (const auto metadata = co_await fetcher_.read_stored_metadata(listing.source)) {
+    pieces = list_block_pieces(listing.source, metadata->get_view());
+    if (!inventory_.complete_listing(listing, summarize_pieces(pieces))) pieces.clear();
+  }
+  // Only the source from which a piece is loaded again can complete it.
+  std::erase_if(pieces, [&](const BlockPiece& piece) {
+    return piece.id.kind != PieceKind::kPacked || !scheduler_.is_stored(piece.id) ||
+           inventory_.get_source(piece.id).compute_key() != listing.source.compute_key();
+  });
+  for (const BlockPiece& piece : pieces) co_await fetcher_.discard_incomplete_piece(piece);
   --running_listing_count_;
   wakeup_->set();
 }
