@@ -78,7 +78,7 @@ void check_stream(FuzzedDataProvider& provider) {
 }
 
 /// The types of the columns of `make_row_group`.
-constexpr auto kColumnTypes = std::to_array<DataType>(
+const auto kColumnTypes = std::to_array<DataType>(
     {{TypeId::kBigint}, {TypeId::kText}, {TypeId::kDate}, {TypeId::kBoolean}, {TypeId::kReal}});
 constexpr std::uint32_t kRowCount = 300;
 
