@@ -102,7 +102,8 @@ Task<Result<BackupLog>> BackupLog::open_log(ObjectStore& target, proto::Lease so
                          "--to has format_version={}; upgrade this program first",
                          lease.format_version());
   }
-  if (is_present(stored_identity)) {
+  log.has_identity_ = has_valid_checksum(stored_identity.bytes.get_view());
+  if (log.has_identity_) {
     CO_ASSIGN_OR_RETURN(const DatabaseIdentity identity, decode_identity(stored_identity.bytes));
     if (identity.has_earlier_format && identity.is_backup) {
       CO_RETURN_IF_ERROR(co_await replace_object(target, kIdentityKey, stored_identity,
@@ -113,7 +114,6 @@ Task<Result<BackupLog>> BackupLog::open_log(ObjectStore& target, proto::Lease so
     CO_RETURN_IF_ERROR(
         co_await replace_object(target, kLeaseKey, stored_lease, encode_log_object(lease)));
   }
-  log.has_identity_ = is_present(stored_identity);
   if (is_present(contents[2])) CO_RETURN_IF_ERROR(co_await log.read_state(lease, contents[2]));
   if (log.has_state_) CO_RETURN_IF_ERROR(co_await log.create_identity());
   co_return log;

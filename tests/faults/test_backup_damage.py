@@ -71,7 +71,7 @@ def test_next_run_repairs_each_lost_or_damaged_object_of_the_log(start_cluster):
     objects = read_objects(backup)
     fence_key, slot_key, *_ = backup.list_keys("log/")
     for index, key in enumerate(
-        ["checkpoint", *backup.list_keys("snapshots/"), fence_key, slot_key]
+        ["identity", "checkpoint", *backup.list_keys("snapshots/"), fence_key, slot_key]
     ):
         for name, damaged in [("lost", omit_key(objects, key)), ("damaged", objects | {key: b"x"})]:
             copy = copy_objects(cluster, f"{name}{index}", damaged)

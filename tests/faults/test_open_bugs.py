@@ -1,0 +1,170 @@
+"""Expected failures. The fix of each bug moves its test to the file of its subject."""
+
+import struct
+
+import psycopg
+import pytest
+from support.backup import Backup, commit_script, copy_objects, omit_key, parse_report, read_objects
+from support.erasure import INDEXED_SECRET, count_erased_purges, find_stored_secrets
+from support.waiting import wait_until
+
+pytestmark = [pytest.mark.emulator, pytest.mark.uninstrumented("reproduces open bugs")]
+RECURSION = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r)"
+
+
+def expect_failure(reason, exception=AssertionError):
+    return pytest.mark.xfail(reason=reason, raises=exception, strict=True)
+
+
+def fetch_value(connection, query):
+    return connection.execute(query).fetchone()[0]
+
+
+@expect_failure("F218: a join reads its whole input", psycopg.errors.QueryCanceled)
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT 5 < ANY (SELECT n FROM r)",
+        "SELECT bool_and(EXISTS (SELECT FROM r WHERE n > id)) FROM generate_series(1, 2) id",
+        """, s AS (SELECT n FROM r JOIN generate_series(1, 2) id ON id <= n)
+        SELECT EXISTS (SELECT FROM s) AND EXISTS (SELECT FROM s WHERE n = 3)""",
+    ],
+)
+def test_unbounded_recursion_ends_with_its_answer(cluster, query):
+    with cluster.connect(options="-c statement_timeout=2s") as connection:
+        assert fetch_value(connection, f"{RECURSION} {query}") is True
+
+
+@expect_failure("F614: no server learns of an upload that lands after its deletion")
+def test_late_duplicate_upload_keeps_no_erased_value(start_cluster):
+    cluster = start_cluster("--retention=0s", "--history-retention=168h", replicas=0)
+    database = Backup(cluster, "database")
+    with cluster.connect() as writer:
+        writer.execute("CREATE TABLE customers (email text)")
+        fault = cluster.store.add_fault("late_write", method="PUT", key="*.parquet", count=1)
+        writer.execute("INSERT INTO customers VALUES (%s)", [INDEXED_SECRET])
+        key = cluster.store.get_fault(fault)["last_request"].split()[-1]
+        writer.execute("TRUNCATE customers")
+        writer.execute("ALTER TABLE customers PURGE HISTORY")
+    wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
+    cluster.store.remove_fault(fault)
+    wait_until(lambda: cluster.store.list_keys(key))
+    assert find_stored_secrets(database) == set()
+
+
+@expect_failure("H202: a named statement keeps the parameter types of its Parse")
+def test_statement_that_is_described_again_accepts_the_described_type(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE payments (amount integer)")
+        client = connection.pgconn
+        client.prepare(b"insertion", b"INSERT INTO payments VALUES ($1)")
+        connection.execute("ALTER TABLE payments ALTER amount TYPE bigint")
+        value_format = {23: "!i", 20: "!q"}[client.describe_prepared(b"insertion").param_type(0)]
+        result = client.exec_prepared(b"insertion", [struct.pack(value_format, 5)], [1])
+        assert result.error_message == b""
+
+
+@expect_failure("H801: `backup` ignores the recorded end of a source that is a backup")
+def test_copy_of_a_backup_with_a_lost_slot_is_refused(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    with cluster.connect() as writer:
+        for script in ["CREATE TABLE notes (id integer)", *2 * ["INSERT INTO notes VALUES (1)"]]:
+            writer.execute(script)
+            parse_report(backup.run_backup())
+    lost_key = backup.list_keys("log/")[1]
+    damaged = copy_objects(cluster, "damaged", omit_key(read_objects(backup), lost_key))
+    copy = Backup(cluster, "copy")
+    copy.source_arguments = damaged.store_arguments
+    assert copy.run_backup().returncode == 1
+
+
+@expect_failure("H803: a restore reads a lost counter", psycopg.errors.ObjectNotInPrerequisiteState)
+def test_table_is_restored_after_the_loss_of_the_counters(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    with cluster.connect() as writer:
+        writer.execute("CREATE TABLE invoices (id serial); CREATE SEQUENCE receipts")
+        lsn = commit_script(writer, "INSERT INTO invoices DEFAULT VALUES")
+        writer.execute("TRUNCATE invoices")
+        writer.execute("SELECT nextval('receipts')")
+    parse_report(backup.run_backup())
+    objects = read_objects(backup)
+    lost_key = max(key for key in objects if ".parquet" in key and b"counter_id" in objects[key])
+    database = copy_objects(cluster, "copy", omit_key(objects, lost_key))
+    option = database.run_offline_command("reincarnate").stderr.split()[-1]
+    parse_report(database.run_offline_command("reincarnate", option))
+    with database.connect("candidate") as connection:
+        connection.execute("ALTER SEQUENCE invoices_id_seq RESTART WITH 1000")
+        connection.execute(f"RESTORE TABLE invoices FOR SYSTEM_VERSION AS OF {lsn}")
+        assert connection.execute("TABLE invoices").fetchall() == [(1,)]
+
+
+def wait_for_time_after(connection, time):
+    """Returns the server's time once `time` is over a second in its past."""
+    query = f"SELECT now() WHERE now() > timestamptz '{time}' + interval '1.1 s'"
+    return wait_until(lambda: connection.execute(query).fetchone())[0]
+
+
+@pytest.mark.parametrize(
+    ("first_offset_s", "second_offset_s"),
+    [
+        pytest.param(120, 0, marks=expect_failure("H802: a fast clock postdates later commits")),
+        pytest.param(0, -120, marks=expect_failure("H805: a slow clock predates a commit")),
+    ],
+)
+def test_past_time_selects_the_rows_of_that_time(start_deployment, first_offset_s, second_offset_s):
+    # No step of the clock may end the lease.
+    deployment = start_deployment(
+        "--lease-period=600s", candidates=1, replicas=0, has_adjustable_clocks=True
+    )
+    primary = deployment.candidates[0]
+
+    def commit_with_offset(offset_s, statement):
+        primary.set_clock_offset("wall", offset_s)
+        with deployment.connect() as writer:
+            writer.execute(statement)
+        primary.set_clock_offset("wall", 0)
+
+    commit_with_offset(0, "CREATE TABLE lines AS SELECT 0 AS amount")
+    commit_with_offset(first_offset_s, "CREATE TABLE unrelated (id integer)")
+    commit_with_offset(0, "UPDATE lines SET amount = 1")
+    with deployment.connect() as reader:
+        time = wait_for_time_after(reader, fetch_value(reader, "SELECT now()"))
+        wait_for_time_after(reader, time)
+    commit_with_offset(second_offset_s, "UPDATE lines SET amount = 2")
+    with deployment.connect() as reader:
+        assert fetch_value(reader, f"SELECT amount FROM lines FOR SYSTEM_TIME AS OF '{time}'") == 1
+
+
+def run_script(system, script):
+    """Returns the rows of the last statement, or the SQLSTATE of the first error."""
+    with system.connect(autocommit=False) as connection:
+        try:
+            return [connection.execute(statement) for statement in script.split(";")][-1].fetchall()
+        except psycopg.Error as error:
+            return error.sqlstate
+        finally:
+            connection.rollback()
+
+
+DIFFERENT_SCRIPTS = {
+    "G103": """SELECT EXISTS (SELECT FROM generate_series(1, 5) n WHERE pg_try_advisory_xact_lock(n));
+        SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'""",
+    "G201": """CREATE SEQUENCE s; SELECT * FROM (SELECT nextval('s') FROM generate_series(1, 5)) q
+        LIMIT 1; SELECT nextval('s')""",
+    "G304": """CREATE TABLE t (code char(3) CHECK (code IN ('a', 'b')));
+        ALTER TABLE t ALTER code TYPE varchar(3); INSERT INTO t VALUES ('a ') RETURNING code""",
+    "G305": """CREATE TABLE t (id int, note text); CREATE VIEW v AS SELECT to_json(t) FROM t;
+        ALTER TABLE t DROP note; TABLE v""",
+    "G306": """CREATE TYPE state AS ENUM (); CREATE VIEW v AS SELECT 'state'::regtype::text;
+        ALTER TYPE state RENAME TO status; TABLE v""",
+}
+
+
+@pytest.mark.parametrize(
+    "bug_id", [pytest.param(name, marks=expect_failure(name)) for name in DIFFERENT_SCRIPTS]
+)
+def test_script_has_the_outcome_of_postgresql(cluster, postgres, bug_id):
+    script = DIFFERENT_SCRIPTS[bug_id]
+    assert run_script(cluster, script) == run_script(postgres, script)
