@@ -6,6 +6,8 @@ Found by a model-run test. The status was 0, without a warning.
 
 **Fix.** `ONLY` follows the catalogs: it has no rows exactly if the name of each partition resolves to it as a table. That is decided when the statement opens the table, because it depends on the partitions and on other names. Where `ONLY` now has rows, changing or locking them fails with 0A000, so a `DELETE FROM ONLY` that did nothing does not begin to empty the table.
 
+[H704](bug-H704-only-reads-partitions.md) limits this to the session of a dump.
+
 **Cost.** `ONLY` looks up the name of each partition. `UPDATE`, `DELETE` and `FOR UPDATE` with `ONLY` are refused for such a table.
 
 **Test.** `tests/cluster/test_dump_fidelity.py::test_dump_has_the_rows_of_every_kind_of_partition`

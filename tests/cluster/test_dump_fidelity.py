@@ -66,7 +66,9 @@ def migrate_database(database, run_script):
     return copy_schema
 
 
-@pytest.mark.parametrize("options", [[], ["--inserts"], ["--column-inserts"]])
+@pytest.mark.parametrize(
+    "options", [[], ["--inserts"], ["--column-inserts"], ["--inserts", "--enable-row-security"]]
+)
 def test_dump_has_the_rows_of_every_kind_of_partition(database, reference, dump_database, options):
     database.execute(
         """CREATE TABLE lines (id int PRIMARY KEY) PARTITION BY LIST (id);
@@ -97,6 +99,9 @@ def test_only_follows_the_kind_in_the_catalogs(database):
         WHERE oid = 'lines'::regclass"""
     assert database.execute(query, prepare=True).fetchone() == ("p", 0)
     database.execute("ALTER TABLE lines ADD PARTITION p2 DEFAULT")
+    assert database.execute(query, prepare=True).fetchone() == ("r", 0)
+    assert database.execute("DELETE FROM ONLY lines").rowcount == 0
+    database.execute("SET row_security = off")
     assert database.execute(query, prepare=True).fetchone() == ("r", 1)
     for statement in ("DELETE FROM ONLY lines", "UPDATE ONLY lines SET id = 3"):
         with expect_error("0A000"):

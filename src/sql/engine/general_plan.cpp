@@ -116,11 +116,14 @@ Task<Result<ScanSource>> open_table(const StatementContext& context, const Table
   co_return source;
 }
 
-/// Restricts `source` to the partition that `table` names, or applies its ONLY.
-Task<Status> select_partition(const StatementContext& context, const TableDependency& table,
-                              bool is_write_target, ScanSource& source) {
+/// Restricts `source` to the partition that `table` names, or applies its ONLY. pg_dump reads an
+/// ordinary table of the catalogs with ONLY, so it gets the rows of each table that they show as
+/// one.
+Task<Status> select_partition(const ExecutionState& state, const StatementContext& context,
+                              const TableDependency& table, bool is_write_target,
+                              ScanSource& source) {
   bool hides_partitions = true;
-  if (is_only_parent(*table.definition)) {
+  if (is_only_parent(*table.definition) && is_dump_session(state)) {
     CO_ASSIGN_OR_RETURN(hides_partitions,
                         co_await has_only_partition_tables(context, table.name, *source.table));
   }
@@ -243,7 +246,7 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
       const TableDependency& table = relations_.dependencies[*index];
       if (selects_partition(*table.definition))
         CO_RETURN_IF_ERROR(
-            co_await select_partition(context, table, &table == get_write_target(), source));
+            co_await select_partition(state, context, table, &table == get_write_target(), source));
       state.sources.push_back(std::move(source));
     } else if (std::holds_alternative<CheckedRowsSource>(relation)) {
       state.sources.push_back(open_checked_rows(*context.checked_rows));

@@ -37,7 +37,7 @@ inline bool is_only_parent(const TableDefinition& definition) {
 }
 
 /// Whether the name of each partition of `table` resolves to that partition. Otherwise the catalogs
-/// show it as an ordinary table, which holds its rows itself, also for `ONLY`.
+/// show it as an ordinary table, which holds its rows itself, also for the `ONLY` of pg_dump.
 Task<Result<bool>> has_only_partition_tables(const StatementContext& context, const TableName& name,
                                              const TableVersion& table);
 

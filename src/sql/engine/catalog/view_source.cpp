@@ -37,8 +37,12 @@ Result<ScanSource> open_view(const ExecutionState& state, const SystemView& view
 
 bool is_dump_session(const ExecutionState& state) {
   const auto& parameters = state.context.settings->text_values;
-  const auto entry = parameters.find("row_security");
-  return entry != parameters.end() && entry->second == "off";
+  // pg_dump --enable-row-security turns off only the second.
+  return std::ranges::any_of(std::array{"row_security", "synchronize_seqscans"},
+                             [&](const char* name) {
+                               const auto entry = parameters.find(name);
+                               return entry != parameters.end() && entry->second == "off";
+                             });
 }
 
 }  // namespace fenceline
