@@ -4,26 +4,298 @@ Every known bug, with its state, test and journal file. [The promises](promises.
 
 ## Open
 
+The worst come first. Priority 1 is lost data, a wrong answer in ordinary use, a security hole or a crash. Priority 2 is any other wrong answer, an erased value
+that survives, a hang or unbounded memory. Priority 3 is the rest.
+
+| ID | Bug | State | Test | Priority |
+|---|---|---|---|---|
+| N01 | [A store that applies both a write of `lease` and a log slot late in one takeover can lose an acknowledged commit](bug-N01-late-conditional-write.md) | open | `tests/unit/simulator/replaced_slot_test.cpp::ExpectedFailureAnOutcomeIsWrongIfTheLeaseIsReplacedToo` | 1 |
+| F614 | [A duplicate upload that the store applies after the object's deletion, at least 10 minutes late, keeps an erased value](bug-F614-orphans-keep-erased-value.md) | partly fixed | `tests/faults/test_open_bugs.py::test_late_duplicate_upload_keeps_no_erased_value` | 2 |
+| H701 | [After an uncommitted `ALTER SEQUENCE`, `ROLLBACK TO` can undo or keep a `setval` where PostgreSQL does the opposite, so values can repeat](bug-H701-savepoint-undoes-setval.md) | partly fixed | `tests/cluster/test_sequence_calls.py::test_setval_belongs_to_the_savepoint_of_the_last_alter_sequence` | 2 |
+| H801 | [A backup of a backup that has lost a log slot succeeds, and lacks the later commits](bug-H801-copy-of-damaged-backup.md) | open | `tests/faults/test_open_bugs.py::test_copy_of_a_backup_with_a_lost_slot_is_refused` | 2 |
+| H802 | [After a commit under a clock that is ahead by up to an hour, later commits are dated in the future, so `AS OF` or `RESTORE` to a time omits them](bug-H802-fast-clock-postdates-commits.md) | open | `tests/faults/test_open_bugs.py::test_past_time_selects_the_rows_of_that_time` | 2 |
+| H805 | [A primary whose clock is behind dates its commits early, so `AS OF` or `RESTORE` to an earlier time can include them](bug-H805-slow-clock-after-last-commit.md) | open | `tests/faults/test_open_bugs.py::test_past_time_selects_the_rows_of_that_time` | 2 |
+| S01 | [A candidate that returns exceeds the store's request limit for a second, and the loss of a zone slows lookups for some seconds](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_request_quota.py::test_returning_candidate_stays_within_the_limit` (expected failure) | 2 |
+| F218 | [`ANY`, a correlated `EXISTS` or a shared join over an unbounded recursion runs until its timeout](bug-F218-unbounded-recursion-reads-all-rows.md) | open | `tests/faults/test_open_bugs.py::test_unbounded_recursion_ends_with_its_answer` | 3 |
+| G103 | [`pg_try_advisory_lock` under `EXISTS`, an outer `LIMIT` or a cursor locks more keys than in PostgreSQL](bug-G103-advisory-locks-beyond-limit.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G103]` | 3 |
+| G201 | [`nextval` in a subquery under an outer `LIMIT` skips values](bug-G201-nextval-beyond-limit.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G201]` | 3 |
+| G304 | [After a type change from or to `char(n)`, an `IN` list in a `CHECK` treats trailing spaces unlike PostgreSQL](bug-G304-in-list-after-char-change.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G304]` | 3 |
+| G305 | [A view of a whole row, such as `to_json(t)`, makes `DROP COLUMN` fail with 2BP01](bug-G305-whole-row-blocks-drop-column.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G305]` | 3 |
+| G306 | [A `regtype` constant or the argument of `pg_relation_size` in a view does not follow a rename](bug-G306-names-in-view-constants.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G306]` | 3 |
+| H202 | [Behind PgBouncer 1.21 or later, a statement with binary parameters fails with 0A000 after a type change, also for new clients](bug-H202-type-change-behind-pooler.md) | open | `tests/faults/test_open_bugs.py::test_statement_that_is_described_again_accepts_the_described_type` | 3 |
+| H605 | [`RESTORE` advances a sequence to a position that only an earlier `setval` had reached](bug-H605-restore-advances-too-far.md) | partly fixed | `tests/cluster/test_restore_meaning.py::test_restore_ignores_a_position_that_only_setval_has_reached` | 3 |
+| H803 | [After a recovery point has lost the sequences' positions, `RESTORE` of a table with a sequence can fail with 55000](bug-H803-restore-after-lost-counters.md) | open | `tests/faults/test_open_bugs.py::test_table_is_restored_after_the_loss_of_the_counters` | 3 |
+| L86 | [On a MinIO bucket with versioning or Object Lock, each commit slows later ones, until lease renewals can time out](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` | 3 |
+| L87 | [If the store fails just after a commit, a server with another `--endpoint` than the primary's stops answering from its cache after `--max-staleness`](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` | 3 |
+| Q41 | [Volatile functions in some positions, and a repeated empty grouping set in a correlated subquery, fail with 0A000](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` | 3 |
+| S02 | [A cluster that starts with empty caches under full load refuses queries with 40001 until they have filled](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) | 3 |
+
+### Checks, documents and reports without a reproduction
+
+| ID | Subject | State |
+|---|---|---|
+| F002 | One of 40 replicas vanished in a warm-up, and its log was lost | open, not reproduced |
+| F003 | A replica held up to 2.5 GB with a memory cache of 512 MiB, and the primary grows 0.4 MiB a simulated month | open, not measured since F912 and F914 |
+| F008 | The manual contradicts itself | partly fixed: C4, C6 and C9 to C13, and 9, 10 and 14 of the second list |
+| F011 | The pool simulator's check of the request limit is too loose | open |
+| F012 | `test_lost_replica_causes_no_store_reads_of_exchanged_data` retries 40001 | open |
+| F013 | The expected failures of S01, S02 and L87 are not strict | partly fixed: M94 passes, and the simulator detects T91 |
+| F014 | Some tests fail only now and then, one of them under ThreadSanitizer | open |
+| V261, V262, V321, V322, V323, V324, V351 | Found on a branch that no longer exists. Nothing is known of them, except that V321 was a remainder of V231, and may be F805 | unknown |
+
+## Fixed: since release 3
+
 | ID | Bug | State | Test |
 |---|---|---|---|
-| L86 | [On a versioned MinIO bucket, each commit makes later commits slower](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` |
-| L87 | [A replica with another endpoint can refuse cached reads in a store outage](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` |
-| M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | partly fixed | `tests/faults/test_resident_size.py::test_insert_extends_many_indexes_within_the_documented_size`, `test_blocking_build_of_a_large_partition_stays_within_the_documented_size` |
-| Q124 | [An IN list of one item does not match an equality key](bug-Q124-false-errors-of-in-lists.md) | open | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
-| Q41 | [Some forms that release 1 listed are refused](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
-| Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
-| Q96 | [A guard that calls a function runs after the condition that it guards](bug-Q96-guard-that-calls-a-function.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
-| Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | open | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
-| S01 | [The loss of a zone raises latency and can refuse lookups](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_request_quota.py::test_returning_candidate_stays_within_the_limit` (expected failure) |
-| S02 | [An empty pool refuses queries while it fills](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
-| V05 | [EXISTS does not end a recursion that it reads through a query with two references](bug-V05-recursion-through-named-query.md) | open | `tests/cluster/test_refused_forms.py::test_exists_ends_a_recursion_through_another_named_query` |
-| V132 | [The purge of a detached partition left its keys in the former parent](bug-V132-purge-leaves-merged-entries.md) | partly fixed | `tests/cluster/test_merged_index.py::test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_expired` |
-| V204 | [Views and CREATE TABLE AS dropped the domains of columns](bug-V204-domains-of-outputs.md) | partly fixed | `tests/cluster/statement_scripts/domain_outputs.sql`, `tests/cluster/test_feature_combinations.py::test_table_from_query_keeps_the_domain_of_a_cast` |
+| F001 | [A recovered database could not be verified or backed up for up to 7 days](bug-F001-recovered-database-not-backed-up.md) | fixed | `tests/faults/test_accepted_losses.py::test_recovered_database_is_verified_and_backed_up_at_once` |
+| F004 | [A proposed version had another definition than its locked table](bug-F004-proposal-with-former-definition.md) | fixed | `tests/faults/test_late_definitions.py::test_no_writer_builds_on_a_proposal_with_the_former_definition` |
+| F005 | [`CREATE INDEX CONCURRENTLY` reported 25006 for an index that exists](bug-F005-index-build-reported-no-change.md) | fixed | `tests/cluster/test_terminated_commits.py::test_index_build_that_loses_its_primary_reports_that_the_index_exists` |
+| F006 | [ALTER TABLE ONLY changes the partitions too](bug-F006-only-changes-partitions.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[only_parent]` |
+| F007 | [benchmark_lookups.py divided by zero](bug-F007-lookup-benchmark-divides-by-zero.md) | fixed | `scripts/benchmark_lookups.py --tables queries` |
+| F015 | [A fault that was meant for a COMMIT slot could hit its INTENT](bug-F015-commit-fault-hits-intent.md) | fixed | `tests/tools/test_store_emulator.py::test_rule_selects_the_first_slot_with_a_record_type` |
+| F101 | [A statement with a volatile subquery changed no row after a wait](bug-F101-volatile-choice-after-wait.md) | fixed | `tests/cluster/test_statement_restarts.py::test_volatile_choice_takes_a_row_after_a_wait` |
+| F102 | [An UPDATE lost its row after a wait for a lock and then for memory](bug-F102-restart-for-memory-kept-keys.md) | fixed | `tests/cluster/test_statement_restarts.py::test_restart_for_memory_finds_a_row_with_a_new_key` |
+| F103 | [An UPDATE that had waited mixed two positions](bug-F103-two-positions-after-wait.md) | fixed | `tests/cluster/test_statement_restarts.py::test_statement_with_another_table_has_the_result_of_one_position` |
+| F104 | [`DO UPDATE ... WHERE` did not lock the rows that it left unchanged](bug-F104-conditional-upsert-took-no-lock.md) | fixed | `tests/cluster/test_upsert_locks.py::test_interleaving_equals_postgres` |
+| F105 | [An upsert under REPEATABLE READ ignored a committed change](bug-F105-skipped-row-was-not-checked.md) | fixed | `tests/cluster/test_upsert_locks.py::test_row_is_inserted_after_a_concurrent_deletion` |
+| F106 | [A key that passed to another row did not await `FOR KEY SHARE`](bug-F106-reused-key-ignored-key-share.md) | fixed | `tests/cluster/test_lock_waits.py::test_key_that_passes_to_another_row_awaits_its_references` |
+| F107 | [A committed transaction was answered with 57P01](bug-F107-57P01-after-commit.md) | fixed | `tests/cluster/test_terminated_commits.py::test_session_that_ends_during_its_commit` |
+| F108 | [A statement that ran again read the `lastval()` of its own first run](bug-F108-discarded-run-set-lastval.md) | fixed | `tests/cluster/test_statement_restarts.py::test_second_run_reads_the_sequence_values_of_the_session` |
+| F109 | [A cursor that restarted for memory read two positions](bug-F109-cursor-restarted-at-later-position.md) | fixed | `tests/cluster/test_statement_restarts.py::test_cursor_does_not_restart_at_the_position_of_a_later_read` |
+| F110 | [`ON CONFLICT DO NOTHING` skipped a row outside the named partition](bug-F110-skipped-row-outside-partition.md) | fixed | `tests/cluster/test_upsert_locks.py::test_skipped_row_must_be_within_the_named_partition` |
+| F111 | [A lock holder waited for the memory of its waiters](bug-F111-lock-wait-with-active-memory.md) | fixed | `tests/cluster/test_lock_waits.py::test_lock_holder_does_not_await_the_memory_of_its_waiters` |
+| F112 | [A slow `SKIP LOCKED` query never got a row](bug-F112-skip-locked-starved.md) | fixed | `tests/cluster/test_statement_restarts.py::test_skip_locked_gets_a_row_behind_a_moving_head` |
+| F113 | [An UPDATE ran again without end beside a load of other rows](bug-F113-endless-restarts-during-ingestion.md) | fixed | `tests/cluster/test_statement_restarts.py::test_load_of_the_same_table_restarts_an_update_once` |
+| F114 | [A cursor `WITH HOLD` delayed the other commits of its table](bug-F114-held-cursor-in-commit-queue.md) | fixed | `tests/cluster/test_lock_waits.py::test_held_cursor_delays_no_other_commit_of_its_table` |
+| F115 | [The locks of an idle transaction outlasted a takeover](bug-F115-lock-survived-takeover.md) | fixed | `tests/cluster/test_lock_waits.py::test_locks_of_an_idle_transaction_end_at_a_takeover` |
+| F116 | [`CREATE INDEX CONCURRENTLY` blocked writers behind an open transaction](bug-F116-concurrent-index-blocked-writers.md) | fixed | `tests/cluster/test_lock_waits.py::test_concurrent_index_change_lets_writers_pass` |
+| F117 | [Waits for a sequence blocked unrelated queries](bug-F117-sequence-waits-took-all-threads.md) | fixed | `tests/cluster/test_lock_waits.py::test_waits_for_a_sequence_delay_no_query` |
+| F118 | [An upsert failed on the old values of a row that was being changed](bug-F118-upsert-checked-old-row.md) | fixed | `tests/cluster/test_upsert_locks.py::test_interleaving_equals_postgres` |
+| F119 | [A statement that ran again took its advisory locks twice](bug-F119-discarded-run-kept-advisory-locks.md) | fixed | `tests/cluster/test_statement_restarts.py::test_discarded_run_leaves_no_advisory_lock` |
+| F120 | [`pg_advisory_xact_lock(unnest(keys))` took its keys out of order](bug-F120-deferred-advisory-lock-overtaken.md) | fixed | `tests/cluster/test_lock_waits.py::test_advisory_locks_are_taken_in_the_order_of_the_rows` |
+| F121 | [Advisory locks in the select list ignored `ORDER BY`](bug-F121-advisory-locks-ignored-order-by.md) | fixed | `tests/cluster/test_lock_waits.py::test_advisory_locks_are_taken_in_the_order_of_the_rows` |
+| F122 | [`FOR UPDATE` locked in the order of the primary key](bug-F122-for-update-ignored-order-by.md) | fixed | `tests/cluster/test_lock_waits.py::test_rows_are_locked_in_the_order_of_the_query` |
+| F201 | [A nested UNION ALL of sorted inputs lost rows](bug-F201-nested-union-loses-rows.md) | fixed | `tests/cluster/test_row_order.py::test_nested_union_returns_all_inputs` |
+| F202 | [An untyped parameter that is compared with char(n) became text](bug-F202-char-parameter-inferred-as-text.md) | fixed | `tests/cluster/test_inferred_parameters.py::test_parameter_of_char_comparison_ignores_trailing_spaces` |
+| F203 | [A correlated subquery reordered the rows of a function or of VALUES](bug-F203-subquery-reorders-function-rows.md) | fixed | `tests/cluster/test_row_order.py::test_subquery_keeps_the_order_of_its_outer_rows` |
+| F204 | [LIMIT took other rows of a sorted WITH query](bug-F204-limit-of-materialized-with-query.md) | fixed | `tests/cluster/test_row_order.py::test_large_source_keeps_its_order` |
+| F205 | [ON CONFLICT kept another duplicate of a sorted WITH query](bug-F205-on-conflict-keeps-other-duplicate.md) | fixed | `tests/cluster/test_row_order.py::test_large_source_keeps_its_order` |
+| F206 | [`array = ALL (subquery)` was wrong after a NULL array](bug-F206-array-comparison-after-null.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[array_subqueries]` |
+| F207 | [An aggregate ignored the order of a subquery with a set-returning call](bug-F207-order-of-set-returning-select-list.md) | fixed | `tests/cluster/test_row_order.py::test_large_source_keeps_its_order` |
+| F208 | [A correlated recursive query swapped its columns](bug-F208-correlated-recursion-swaps-columns.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_recursion]` |
+| F209 | [A numeric sum wrapped around](bug-F209-numeric-sum-wraps-around.md) | fixed | `tests/cluster/test_wide_sums.py::test_sum_beyond_38_digits_fails` |
+| F210 | [An array that was cast to varchar(n) was not checked](bug-F210-array-to-varchar-length.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
+| F211 | [A parameter that was cast to a domain was truncated](bug-F211-domain-parameter-truncated.md) | fixed | `tests/cluster/test_inferred_parameters.py::test_parameter_of_domain_type_is_not_truncated` |
+| F212 | [A computed bpchar value lost its trailing spaces](bug-F212-bpchar-loses-padding.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
+| F213 | [An UPDATE computed unrelated generated columns again](bug-F213-update-recomputes-generated-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
+| F214 | [The JSON of a view's row had the column aliases as keys](bug-F214-json-keys-of-aliased-view.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
+| F215 | [A correlated recursive query with a lateral join failed with XX000](bug-F215-correlated-recursion-fails-to-bind.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_recursion]` |
+| F216 | [A moving sum of intervals failed for rows outside its frames](bug-F216-interval-sum-overflows-outside-frame.md) | fixed | `tests/cluster/test_wide_sums.py::test_moving_sum_ignores_rows_outside_its_frames` |
+| F217 | [A guard in AND or OR did not protect a boolean value](bug-F217-guard-in-boolean-value.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_values]` |
+| F219 | [Binary input of an enum array from another database failed](bug-F219-binary-array-element-oid.md) | fixed | `tests/cluster/test_inferred_parameters.py::test_binary_array_may_have_the_element_oid_of_another_database` |
+| F301 | [Sequence values ignored ORDER BY above 122,880 rows](bug-F301-sequence-values-out-of-order.md) | fixed | `tests/cluster/test_row_order.py::test_sequence_values_follow_order_by` |
+| F302 | [COPY gave each row the currval of the last row](bug-F302-copy-currval-default.md) | fixed | `tests/cluster/test_sequence_calls.py::test_copy_evaluates_the_defaults_row_by_row` |
+| F303 | [An exchange repeated identity values](bug-F303-exchange-repeats-identity-values.md) | fixed | `tests/cluster/test_sequence_calls.py::test_staging_table_may_not_bring_its_own_identity_values` |
+| F304 | [currval in VALUES preceded the serial default](bug-F304-currval-before-serial-default.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
+| F305 | [A session with fenceline.as_of could change sequences](bug-F305-as-of-session-changes-sequences.md) | fixed | `tests/cluster/test_sequence_calls.py::test_session_that_reads_the_past_cannot_change_a_sequence` |
+| F306 | [A cursor changed currval and lastval beyond its fetched rows](bug-F306-cursor-changes-currval.md) | fixed | `tests/cluster/test_sequence_calls.py::test_cursor_gives_the_session_only_the_values_of_fetched_rows` |
+| F307 | [setval after an uncommitted ALTER SEQUENCE survived the rollback](bug-F307-setval-survives-rollback-of-alter.md) | fixed | `tests/cluster/test_sequence_calls.py::test_setval_beyond_the_committed_bounds_belongs_to_the_transaction` |
+| F308 | [array_length evaluated a volatile argument twice](bug-F308-array-length-evaluates-twice.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
+| F309 | [setval got the error of a concurrent nextval](bug-F309-setval-gets-error-of-nextval.md) | fixed | `tests/cluster/test_sequence_calls.py::test_setval_ignores_the_failure_of_a_reservation` |
+| F310 | [OFFSET skipped the calls of nextval](bug-F310-offset-skips-nextval.md) | fixed | `tests/cluster/test_row_order.py::test_offset_calls_nextval_for_skipped_rows` |
+| F311 | [A volatile bound of generate_series was evaluated twice](bug-F311-series-bound-evaluated-twice.md) | fixed | `tests/cluster/test_row_order.py::test_planning_does_not_evaluate_a_volatile_series_bound` |
+| F312 | [A default could not name a sequence of its own new table](bug-F312-default-names-own-sequence.md) | fixed | `tests/cluster/test_sequence_calls.py::test_default_can_name_the_sequence_of_its_new_table` |
+| F401 | [A partition from ADD PARTITION becomes a table](bug-F401-add-partition-becomes-table.md) | fixed | `tests/cluster/test_partition_names.py::test_add_partition_never_creates_a_table` |
+| F402 | [A view with column aliases on a join reads an added column](bug-F402-join-alias-reads-added-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[join_aliases]` |
+| F403 | [The whole row of a join in a view exposes an added column](bug-F403-join-row-exposes-added-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[join_aliases]` |
+| F404 | [A type change gives a CHECK another meaning](bug-F404-type-change-reinterprets-check.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[converted_checks]` |
+| F405 | [LOCK TABLE makes a replica answer with a former definition](bug-F405-lock-keeps-old-definition.md) | fixed | `tests/cluster/test_kept_snapshot.py::test_ordinary_lock_never_returns_a_former_definition` |
+| F406 | [Another user takes the name of a partition](bug-F406-name-of-partition-taken.md) | fixed | `tests/cluster/test_partition_names.py::test_partition_of_another_table_does_not_take_the_name` |
+| F407 | [A rename misses the expression of an open transaction](bug-F407-rename-misses-open-transaction.md) | fixed | `tests/cluster/test_stored_expressions.py::test_rename_reaches_the_expression_of_an_open_transaction` |
+| F408 | [A change of a type misses a table after a lock wait](bug-F408-type-change-misses-table.md) | fixed | `tests/cluster/test_stored_expressions.py::test_type_change_reaches_a_use_that_began_during_its_wait` |
+| F409 | [A default resolves its sequence at each INSERT](bug-F409-default-resolves-sequence-late.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
+| F410 | [ATTACH drops the sequence of a serial column](bug-F410-attach-drops-sequence.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[attached_sequences]` |
+| F411 | [A statement that waits for ATTACH finds no table](bug-F411-wait-for-attach.md) | fixed | `tests/cluster/test_partition_names.py::test_statement_that_waits_for_attach_can_be_retried` |
+| F412 | [A literal that is read as two types follows the session's zone](bug-F412-literal-of-two-types.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
+| F413 | [An index or a sequence takes the name of a partition](bug-F413-index-takes-name-of-partition.md) | fixed | `tests/cluster/test_partition_names.py::test_index_or_sequence_does_not_take_the_name` |
+| F414 | [A plan ignores the enum in a domain's CHECK](bug-F414-plan-ignores-type-in-domain-check.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
+| F415 | [ATTACH discards the default of the table](bug-F415-attach-discards-default.md) | fixed | `tests/cluster/test_stored_expressions.py::test_attach_refuses_another_default` |
+| F416 | [CREATE OR REPLACE VIEW changes the domain of a column](bug-F416-replace-view-changes-domain.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
+| F417 | [DETACH drops the INCLUDE list of an index](bug-F417-detach-drops-include.md) | fixed | `tests/cluster/test_partition_names.py::test_detach_keeps_included_columns` |
+| F418 | [A CHECK fails between two type changes](bug-F418-check-between-type-changes.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
+| F419 | [The CHECK of a new column cannot name a later one](bug-F419-column-check-before-later-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
+| F501 | [A failed PURGE HISTORY has ended the history](bug-F501-failed-purge-destroys-history.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_is_logged_without_a_wait_for_a_writer` |
+| F502 | [A purge ends the history of a table that only shares a staging table](bug-F502-purge-follows-staging-table.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_spares_a_table_that_only_shares_its_staging_table` |
+| F503 | [RESTORE PARTITION installs values from before a rewrite](bug-F503-restore-across-rewrite.md) | fixed | `tests/cluster/test_restore_meaning.py::test_partition_from_before_a_rewrite_is_refused` |
+| F504 | [RESTORE PARTITION gives a backfilled column NULL](bug-F504-restore-gives-backfilled-column-null.md) | fixed | `tests/cluster/test_restore_meaning.py::test_partition_from_before_a_rewrite_is_refused` |
+| F505 | [RESTORE replaces a table's sequence by an older copy](bug-F505-restore-replaces-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_keeps_the_present_sequence` |
+| F506 | [RESTORE leaves a sequence before the restored IDs](bug-F506-restore-after-setval.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_skips_each_value_from_before_a_restart` |
+| F507 | [AS OF reads another table under a former partition's name](bug-F507-past-partition-name.md) | fixed | `tests/cluster/test_past_reads.py::test_name_of_a_former_partition_precedes_that_of_a_present_table` |
+| F508 | [AS OF a past time omits a commit whose slot is delayed](bug-F508-past-time-changes.md) | fixed | `tests/faults/test_history_clocks.py::test_time_after_a_pending_intent_awaits_its_outcome` |
+| F509 | [RESTORE installs rows that violate a validated CHECK](bug-F509-restore-violates-check.md) | fixed | `tests/cluster/test_restore_meaning.py::test_order_of_a_recreated_enum_is_validated` |
+| F510 | [A restored default uses an unrelated sequence of the same name](bug-F510-restored-default-takes-namesake.md) | fixed | `tests/cluster/test_restore_meaning.py::test_tables_share_the_copy_of_their_dropped_sequence` |
+| F511 | [RESTORE leaves a definition that DDL would refuse](bug-F511-restore-skips-definition-checks.md) | fixed | `tests/cluster/test_restore_meaning.py::test_generated_column_below_a_cascading_key_is_refused` |
+| F512 | [fenceline.history omits a former name for an ordinary user](bug-F512-history-filter-omits-former-name.md) | fixed | `tests/cluster/test_past_reads.py::test_history_of_a_former_name_is_visible_to_the_owner` |
+| F513 | [AS OF on a sequence returns today's position](bug-F513-past-sequence-position.md) | fixed | `tests/cluster/test_past_reads.py::test_sequence_has_its_former_position` |
+| F514 | [Nobody can read the past of a dropped view](bug-F514-past-of-dropped-view.md) | fixed | `tests/cluster/test_past_reads.py::test_only_a_superuser_reads_a_dropped_view` |
+| F515 | [AS OF a parameter fails with 40001 for ever](bug-F515-past-parameter-type.md) | fixed | `tests/cluster/test_past_reads.py::test_parameter_keeps_its_type_at_a_position_before_a_type_change` |
+| F516 | [RESTORE leaves a sequence with an unrelated column](bug-F516-sequence-of-other-column.md) | fixed | `tests/cluster/test_restore_meaning.py::test_sequence_of_a_replaced_column_is_dropped` |
+| F601 | [A purge takes a dropped table of an earlier schema](bug-F601-purge-resolves-to-dropped-table.md) | fixed | `tests/cluster/test_purge_scope.py::test_name_of_two_schemas_is_refused` |
+| F602 | [A purge misses a table whose rows changed on their way](bug-F602-purge-misses-changed-source.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_reaches_each_table_that_has_held_the_rows` |
+| F603 | [A purge misses a table that existed within one transaction](bug-F603-purge-misses-transient-table.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_finds_a_dropped_table_by_each_name` |
+| F604 | [A purge misses a dropped table that was renamed before](bug-F604-purge-misses-former-name.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_finds_a_dropped_table_by_each_name` |
+| F605 | [The backup of a backup keeps purged objects](bug-F605-backup-of-backup-keeps-purged-objects.md) | fixed | `tests/cluster/test_backup_erasure.py::test_sweep_deletes_what_a_backup_as_source_has_yet_to_sweep` |
+| F606 | [A backup keeps what its source failed to delete](bug-F606-backup-ignores-deferred-garbage.md) | fixed | `tests/cluster/test_backup_erasure.py::test_sweep_deletes_what_the_source_has_failed_to_delete` |
+| F607 | [An interrupted first copy keeps the blocks of a dropped table](bug-F607-interrupted-backup-keeps-blocks.md) | fixed | `tests/cluster/test_backup_erasure.py::test_sweep_deletes_the_blocks_of_an_interrupted_first_copy` |
+| F608 | [The purge of an expired table misses its former parent](bug-F608-purge-of-expired-table.md) | fixed | `tests/cluster/test_merged_index.py::test_purge_of_an_expired_table_finds_its_former_parent` |
+| F609 | [A purge misses a detach that happened without a history](bug-F609-transfer-without-history.md) | fixed | `tests/cluster/test_merged_index.py::test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_expired` |
+| F610 | [A purge misses a parent after the loss of a history segment](bug-F610-purge-after-lost-transfer.md) | fixed | `tests/cluster/test_merged_index.py::test_purge_finds_the_former_parent_after_the_loss_of_the_detach` |
+| F611 | [No purge finds a table that a recovery has dropped](bug-F611-purge-of-table-dropped-by-recovery.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_finds_a_table_that_a_recovery_has_dropped` |
+| F612 | [The disk cache keeps a dropped table whose history has expired](bug-F612-expired-table-stays-in-cache.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_of_an_expired_table_erases_the_disk_cache` |
+| F613 | [The residency plan keeps an erased key without a replica](bug-F613-residency-plan-without-replica.md) | fixed | `tests/cluster/test_erasure.py::test_an_erased_key_leaves_the_residency_plan_without_a_replica` |
+| F615 | [A purge is counted although cache files could not be deleted](bug-F615-cache-deletion-fails-silently.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_is_counted_only_after_the_cache_files_are_deleted` |
+| F616 | [fenceline_erased_purges is absent without a disk cache](bug-F616-metric-without-disk-cache.md) | fixed | `tests/cluster/test_purge_scope.py::test_server_without_a_disk_cache_counts_a_purge` |
+| F701 | [Late writes of `checkpoint` and of a slot revived a failed commit](bug-F701-late-checkpoint-revives-commit.md) | fixed | `tests/faults/test_late_checkpoint.py::test_outcomes_stay_true_after_a_late_slot_and_a_late_checkpoint` |
+| F702 | [Late writes of `checkpoint` and of a slot forked the log before acknowledged commits](bug-F702-late-checkpoint-forks-log.md) | fixed | `tests/faults/test_late_checkpoint.py::test_outcomes_stay_true_after_a_late_slot_and_a_late_checkpoint` |
+| F703 | [A lost block of the sequence counters left no recovery point](bug-F703-lost-sequence-counters.md) | fixed | `tests/faults/test_accepted_losses.py::test_sequences_refuse_values_after_the_loss_of_their_counters` |
+| F704 | [A replaced fence made `verify` fail for good](bug-F704-replaced-fence-fails-verify.md) | fixed | `tests/faults/test_late_checkpoint.py::test_database_with_a_replaced_fence_is_verified_copied_and_promoted` |
+| F705 | [A replaced fence stopped an existing backup for good](bug-F705-replaced-fence-stops-backup.md) | fixed | `tests/faults/test_late_checkpoint.py::test_database_with_a_replaced_fence_is_verified_copied_and_promoted` |
+| F706 | [One late write of `checkpoint` stopped a healthy primary](bug-F706-late-checkpoint-stops-primary.md) | fixed | `tests/faults/test_late_checkpoint.py::test_primary_replaces_its_own_late_checkpoint` |
+| F707 | [A backup took another database's objects for its own](bug-F707-foreign-objects-in-target.md) | fixed | `tests/faults/test_backup_damage.py::test_target_with_objects_of_another_database_is_refused` |
+| F708 | [A lost merged index segment outlasted TRUNCATE, and failed every purge](bug-F708-lost-merged-segment.md) | fixed | `tests/faults/test_accepted_losses.py::test_lost_merged_segment_is_replaced` |
+| F709 | [An `--accept-loss-at-lsn` value accepted a further loss of history](bug-F709-loss-option-accepts-more.md) | fixed | `tests/faults/test_accepted_losses.py::test_option_of_a_point_accepts_no_further_loss_of_history` |
+| F710 | [`backup --follow` exited with 0 without any complete pass](bug-F710-follow-exits-without-pass.md) | fixed | `tests/faults/test_backup_damage.py::test_following_backup_without_a_complete_pass_fails_at_the_signal` |
+| F711 | [`backup --follow` exited at one 403 in its first pass](bug-F711-follow-exits-at-denial.md) | fixed | `tests/faults/test_backup_damage.py::test_following_backup_retries_a_denial_in_its_first_pass` |
+| F712 | [A scan failed after 4 s while it waited for quota](bug-F712-scan-expires-in-quota-wait.md) | fixed | `tests/cluster/test_backup_replica.py::test_scan_waits_for_its_quota` |
+| F713 | [The lag of a stopped backup vanished at a takeover](bug-F713-backup-lag-after-takeover.md) | fixed | `tests/faults/test_backup_damage.py::test_lag_of_a_stopped_backup_outlasts_a_takeover` |
+| F714 | [`pg_last_xact_replay_timestamp()` was always NULL](bug-F714-replay-timestamp.md) | fixed | `tests/cluster/test_backup_replica.py::test_replay_timestamp_is_that_of_the_last_commit` |
+| F715 | [A drain succeeded although no other replica could load the data](bug-F715-drain-without-successor.md) | fixed | `tests/faults/test_drain_successor.py::test_drain_is_refused_unless_another_replica_can_fill` |
+| F716 | [A replica never loaded the row groups that a restore brought back](bug-F716-restored-row-groups.md) | fixed | `tests/cluster/test_restored_residency.py::test_piece_with_gaps_is_loaded_again_after_a_restore` |
+| F717 | [Reports on an enum, `char(n)`, `inet` or `interval` column were not aggregated by block](bug-F717-partial-scan-of-sort-keys.md) | fixed | `tests/cluster/test_partial_sort_keys.py::test_report_is_aggregated_by_block` |
+| F801 | [`pg_dump --inserts` wrote no row of a table with `ADD PARTITION`](bug-F801-dump-with-inserts-omits-rows.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_has_the_rows_of_every_kind_of_partition` |
+| F802 | [A dump omitted a partition that was added after a catalog query](bug-F802-dump-omits-added-partition.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_has_the_rows_of_every_kind_of_partition` |
+| F803 | [An import doubled the rows that had come through a staging table](bug-F803-import-after-staging-table.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_files_whose_rows_came_through_a_staging_table` |
+| F804 | [An import after a dump and restore loaded every file again](bug-F804-import-after-dump.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_tables_that_swap_oids_in_a_dump_keep_each_row_once` |
+| F805 | [An import into a restored table doubled its old files after a new one](bug-F805-import-into-restored-table.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_old_files_of_a_restored_table_after_a_new_one` |
+| F806 | [Import took an empty directory marker as its input](bug-F806-import-of-directory-marker.md) | fixed | `tests/cluster/transfer/test_import_listing.py::test_reads_the_directory_beside_an_empty_marker` |
+| F807 | [Import ignored a failed listing of a Delta Lake log](bug-F807-import-ignores-failed-listing.md) | fixed | `tests/cluster/transfer/test_import_listing.py::test_fails_if_the_listing_of_a_log_fails` |
+| F808 | [An export of a former version had wrong values](bug-F808-export-of-former-version.md) | fixed | `tests/cluster/transfer/test_export_history.py::test_export_of_a_former_version_has_its_columns` |
+| F809 | [A dump has the rows of another table's partition](bug-F809-dump-confuses-partitions.md) | fixed | `tests/cluster/test_partition_names.py::test_catalogs_show_only_the_partition_that_has_the_name` |
+| F810 | [An exchange made a finished index invalid, and a dump omitted it](bug-F810-exchange-invalidates-index.md) | fixed | `tests/cluster/test_concurrent_index.py::test_exchange_builds_the_index_that_the_other_table_has_not_finished` |
+| F811 | [A dump has the schemas of one position and the tables of another](bug-F811-dump-has-two-positions.md) | fixed | `tests/cluster/test_kept_snapshot.py::test_dump_has_the_schemas_of_its_snapshot` |
+| F812 | [A partitioned table without partitions was dumped as an ordinary table](bug-F812-dump-of-table-without-partitions.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_keeps_the_key_of_a_table_without_partitions` |
+| F813 | [An import into a partition table could not continue](bug-F813-import-into-partition-table.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_continues_in_a_partition_table` |
+| F814 | [A file loaded twice after an OID collision](bug-F814-import-during-oid-collision.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_files_that_were_recorded_under_a_former_oid` |
+| F815 | [A concurrent import skipped a changed object](bug-F815-concurrent-import-of-changed-object.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_an_object_that_another_import_records_with_other_content` |
+| F816 | [Import discarded parts of times, intervals and array elements](bug-F816-import-discards-parts-of-times.md) | fixed | `tests/cluster/transfer/test_import_times.py::test_keeps_or_refuses_each_part` |
+| F817 | [A restore removed U+FEFF from a table's first value](bug-F817-restore-removes-byte-order-mark.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_restore_keeps_a_leading_byte_order_mark` |
+| F818 | [A default with a keyword operator did not restore](bug-F818-dump-of-default-with-keyword.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_restores_defaults_with_keyword_operators` |
+| F819 | [A dump created a domain before a type that it uses](bug-F819-dump-orders-domain-too-early.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_orders_a_domain_after_what_its_expressions_name` |
+| F820 | [The documented dump of roles lost their memberships](bug-F820-role-dump-loses-memberships.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_documented_role_dump_copies_memberships` |
+| F821 | [The documented restore of large tables failed on a foreign key](bug-F821-data-only-restore-and-foreign-keys.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_documented_restore_of_large_tables_keeps_foreign_keys` |
+| F822 | [A dump was refused after a `NOT NULL` column had been renamed and replaced](bug-F822-restore-of-replaced-not-null-column.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_restore_accepts_a_name_that_not_null_would_generate` |
+| F823 | [`--jobs` was ignored for a table of `ADD PARTITION`](bug-F823-import-jobs-for-added-partitions.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_loads_the_batches_of_added_partitions_in_parallel` |
+| F901 | [An operator on constructed JSON of over 500 levels never ended](bug-F901-deep-json-loop.md) | fixed | `tests/cluster/test_definition_limits.py::test_json_constructor_checks_the_depth` |
+| F902 | [A table with deeply nested domains was unreadable on other servers](bug-F902-nested-domains.md) | fixed | `tests/cluster/test_definition_limits.py::test_deepest_domain_is_readable_on_a_replica` |
+| F903 | [A referential action ran with the caller's privileges](bug-F903-action-runs-as-caller.md) | fixed | `tests/cluster/test_acting_role.py::test_default_of_an_action_lacks_the_privileges_of_the_caller` |
+| F904 | [A committed password change was lost](bug-F904-lost-password-change.md) | fixed | `tests/cluster/test_acting_role.py::test_password_changes_take_effect_in_order` |
+| F905 | [TRUNCATE restarted a sequence of another owner](bug-F905-truncate-restarts-foreign-sequence.md) | fixed | `tests/cluster/test_acting_role.py::test_only_the_owner_restarts_an_identity` |
+| F906 | [A table gets a name in a schema without CREATE](bug-F906-new-name-without-create.md) | fixed | `tests/cluster/test_partition_names.py::test_new_name_requires_create_on_the_schema` |
+| F907 | [Domains whose constraints cast to each other overflowed the stack](bug-F907-domain-checks-overflow-stack.md) | fixed | `tests/cluster/test_definition_limits.py::test_constraints_of_domains_count_as_nesting` |
+| F908 | [A table with many columns of a large domain aborted the primary](bug-F908-large-definition-aborts.md) | fixed | `tests/cluster/test_definition_limits.py::test_definition_with_its_types_has_a_size_limit` |
+| F909 | [The catalogs of many partition tables exhausted the memory](bug-F909-catalogs-of-partition-tables.md) | fixed | `tests/cluster/test_partition_catalogs.py::test_memory_does_not_grow_with_the_columns_of_partitions` |
+| F910 | [Held cursors could take all file descriptors](bug-F910-held-cursors-exhaust-descriptors.md) | fixed | `tests/cluster/test_held_cursors.py::test_cursors_of_a_session_share_one_file` |
+| F911 | [A long DDL statement ignores its timeout and blocks other connections](bug-F911-ddl-ignores-timeout.md) | fixed | `tests/cluster/test_long_definitions.py::test_table_has_a_limit_of_indexes` |
+| F912 | [The cache of versions did not count the text of a definition](bug-F912-version-cache-undercounts.md) | fixed | `tests/unit/catalog/table_version_size_test.cpp` |
+| F913 | [The tables of AS OF positions are outside the memory budget](bug-F913-past-snapshots-outside-budget.md) | fixed | `tests/cluster/test_past_reads.py::test_positions_of_open_cursors_are_shared_and_charged` |
+| F914 | [Versions of enum types and domains were never freed](bug-F914-user-types-never-freed.md) | fixed | `tests/cluster/test_type_lifetime.py::test_versions_that_are_rolled_back_are_freed` |
+| F915 | [TLS handshakes on the HTTP listener starved /ready](bug-F915-https-handshakes-starve-health-checks.md) | fixed | `tests/cluster/test_listener_sockets.py::test_https_listener_signs_no_closed_handshake` |
+| F916 | [A credential_process could inherit a client's socket](bug-F916-inherited-sockets.md) | fixed | `tests/cluster/test_listener_sockets.py::test_no_child_process_can_inherit_a_connection` |
+| G101 | [References to a table without a primary key deadlocked with its insertions](bug-G101-keyless-reference-deadlock.md) | fixed | `tests/cluster/test_lock_waits.py::test_references_to_a_table_without_a_primary_key_pass_its_insertions` |
+| G102 | [`FOR UPDATE` did not lock the rows that `OFFSET` skips](bug-G102-offset-rows-not-locked.md) | fixed | `tests/cluster/test_lock_waits.py::test_rows_before_the_offset_are_locked` |
+| G301 | [NO MAXVALUE with a new type fails on a descending sequence](bug-G301-sequence-limit-after-type-change.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
+| G302 | [Malformed intervals are accepted](bug-G302-malformed-intervals.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[interval_input]` |
+| G303 | [A generated column that is a literal follows the session's zone](bug-G303-generated-literal-follows-session.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
+| G401 | [Frequent purges stop the clock of the history](bug-G401-purges-stop-history-clock.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_erases_the_objects_of_a_lost_history_segment` |
+| G501 | [Import and export denied that a partition table exists](bug-G501-transfer-of-unlisted-partition.md) | fixed | `tests/cluster/transfer/test_export_history.py::test_transfers_a_partition_table_that_the_catalogs_omit` |
+| G502 | [`SET DEFAULT` refused `IS NULL`, `NOT LIKE` and `COLLATE`](bug-G502-set-default-with-keyword.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_restores_defaults_with_keyword_operators` |
+| G503 | [PostgreSQL's dump of `interval '1' month` did not restore](bug-G503-restore-of-interval-with-field.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_restore_accepts_intervals_with_a_field` |
+| G504 | [A default `nextval(CAST('name' AS regclass))` was dumped without its schema](bug-G504-dump-of-sequence-in-cast.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_qualifies_a_sequence_in_a_cast` |
+| G601 | [The fence of a stalled candidate could replace an acknowledged slot](bug-G601-stalled-candidate-replaces-slot.md) | fixed | `models/replacement.pml` |
+| H101 | [CREATE TABLE AS took its columns and its rows from two versions](bug-H101-table-from-query-mixes-versions.md) | fixed | `tests/cluster/test_nested_query_versions.py::test_table_from_a_query_notices_a_change_of_its_source` |
+| H102 | [COPY of a partition sent one version's columns with the next one's rows](bug-H102-copy-of-partition-mixes-versions.md) | fixed | `tests/cluster/test_nested_query_versions.py::test_copy_of_a_partition_has_the_columns_of_its_rows` |
+| H103 | [A slow clock dates a commit before earlier ones](bug-H103-commit-dated-in-the-past.md) | fixed | `tests/faults/test_history_clocks.py::test_clock_that_is_set_back_dates_no_commit_before_an_earlier_one` |
+| H104 | [A replica's own clock decides whether it has replayed a time](bug-H104-replica-clock-decides-time.md) | fixed | `tests/faults/test_history_clocks.py::test_replica_finds_a_commit_by_the_time_of_the_primary` |
+| H105 | [`pg_terminate_backend` did not end a commit whose uploads stalled](bug-H105-termination-did-not-end-commit.md) | fixed | `tests/cluster/test_terminated_commits.py::test_termination_rolls_back_a_commit_whose_uploads_stall` |
+| H106 | [A cursor on the past does not defer the garbage of an expiry](bug-H106-past-cursor-is-not-pinned.md) | fixed | `tests/cluster/test_past_reads.py::test_cursor_on_the_past_defers_the_garbage_of_an_expiry` |
+| H107 | [A message with a syntax error kept the effects of its earlier statements](bug-H107-syntax-error-kept-effects.md) | fixed | `tests/cluster/test_message_syntax.py::test_earlier_statement_has_no_effect` |
+| H108 | [CREATE TABLE AS with a parameter as its position used today's columns](bug-H108-table-from-past-parameter.md) | fixed | `tests/cluster/test_nested_query_versions.py::test_table_from_a_position_in_a_parameter_has_the_past_columns` |
+| H201 | [COPY of returned rows used the types from before a wait](bug-H201-copy-of-returned-rows.md) | fixed | `tests/cluster/test_nested_query_versions.py::test_copy_of_returned_rows_follows_a_type_change` |
+| H203 | [The text of a date was accepted as an interval](bug-H203-date-is-read-as-interval.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
+| H204 | [An Execute message for a held cursor crashed the server](bug-H204-execute-of-held-cursor.md) | fixed | `tests/cluster/test_extended_protocol.py::test_replies_equal_those_of_postgres[execute_of_a_held_cursor]` |
+| H301 | [A backup that lacked a slot passed `verify`, and its promotion discarded the later commits](bug-H301-backup-with-lost-slot.md) | fixed | `tests/faults/test_backup_damage.py::test_each_lost_slot_is_reported` |
+| H302 | [A restored partition hides behind the detached table](bug-H302-restored-partition-is-hidden.md) | fixed | `tests/cluster/test_partition_tables.py` |
+| H303 | [Import gave rows the IDs of other rows, from a pandas `RangeIndex`](bug-H303-import-invents-range-index.md) | fixed | `tests/cluster/transfer/test_import_writer_metadata.py::test_range_index_must_describe_the_file` |
+| H304 | [RESTORE PARTITION empties a column that has replaced one of its name](bug-H304-restore-empties-replaced-column.md) | fixed | `tests/cluster/test_restore_meaning.py::test_partition_from_before_a_rewrite_is_refused` |
+| H305 | [Import read Spark's intervals as seconds](bug-H305-import-reads-spark-interval.md) | fixed | `tests/cluster/transfer/test_import_writer_metadata.py::test_refuses_values_without_a_unit` |
+| H306 | [RESTORE repeats IDs after two restarts, for an unowned sequence, or in a recreated table](bug-H306-restore-repeats-ids.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_skips_each_value_from_before_a_restart` |
+| H307 | [RESTORE drops a sequence whose owning column is newer](bug-H307-restore-drops-moved-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_sequence_outlives_a_newer_owning_column` |
+| H308 | [A table with a domain over a recreated type cannot be restored](bug-H308-restore-of-nested-domain.md) | fixed | `tests/cluster/test_restore_meaning.py::test_recreated_domain_can_have_a_recreated_base` |
+| H309 | [Beside another run, `backup` said that the source was restored](bug-H309-overlapping-backups.md) | fixed | `tests/faults/test_backup_damage.py::test_run_continues_after_another_has_overtaken_it` |
+| H310 | [A backup with a lost or damaged snapshot or slot could not be repaired](bug-H310-backup-with-lost-snapshot.md) | fixed | `tests/faults/test_backup_damage.py::test_next_run_repairs_each_lost_or_damaged_object_of_the_log` |
+| H311 | [RESTORE gives a table two constraints of one name](bug-H311-restore-repeats-constraint-name.md) | fixed | `tests/cluster/test_restore_meaning.py::test_constraint_with_the_name_of_a_foreign_key_is_refused` |
+| H312 | [A dump omits the rows of a restored partition](bug-H312-dump-after-restored-partition.md) | fixed | `tests/cluster/test_partition_tables.py` |
+| H313 | [A dump omitted release 1's indexes until their rebuild had ended](bug-H313-dump-omits-unfinished-index.md) | fixed | `tests/cluster/test_concurrent_index.py::test_dump_has_an_unfinished_index` |
+| H314 | [A backup that was restored in place replayed a later primary's remaining slots](bug-H314-restored-backup-replays-later-primary.md) | fixed | `tests/faults/test_backup_damage.py::test_slots_of_a_later_primary_are_not_replayed_on_a_restored_backup` |
+| H401 | [A statement that runs again as a whole never ended beside a writer of new rows](bug-H401-endless-restarts-on-new-rows.md) | fixed | `tests/cluster/test_statement_restarts.py::test_statement_ends_although_each_run_finds_another_changed_row` |
+| H402 | [`LIMIT 1 FOR UPDATE` starved on a moving queue](bug-H402-for-update-starved-on-queue.md) | fixed | `tests/cluster/test_statement_restarts.py::test_statement_ends_although_each_run_finds_another_changed_row` |
+| H403 | [`DO NOTHING` waited for a load of other rows](bug-H403-do-nothing-awaited-load.md) | fixed | `tests/cluster/test_upsert_locks.py::test_interleaving_equals_postgres` |
+| H404 | [The bounds of a partition have no size limit](bug-H404-unbounded-partition-bounds.md) | fixed | `tests/cluster/test_long_definitions.py::test_value_of_a_bound_has_a_size_limit` |
+| H405 | [CREATE TABLE AS truncated a parameter that was cast to a domain](bug-H405-create-table-as-truncates-parameter.md) | fixed | `tests/cluster/test_inferred_parameters.py::test_create_table_as_does_not_truncate_a_domain_parameter` |
+| H406 | [`DO NOTHING` awaited only its first writer](bug-H406-do-nothing-awaited-one-writer.md) | fixed | `tests/cluster/test_upsert_locks.py::test_skip_awaits_the_writers_of_each_partition_and_key` |
+| H501 | [An outer ORDER BY with fewer keys discarded the order of a sorted subquery](bug-H501-order-by-discards-input-order.md) | fixed | `tests/cluster/test_row_order.py::test_order_by_keeps_the_ties_of_its_sorted_input` |
+| H502 | [nextval in a correlated subquery or in a UNION ALL was out of order](bug-H502-nextval-in-subquery-and-union.md) | fixed | `tests/cluster/test_row_order.py::test_correlated_subquery_calls_nextval_in_the_order_of_its_outer_rows` |
+| H503 | [A subquery of a one-row INSERT read the previous row's currval](bug-H503-subquery-precedes-serial-default.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
+| H504 | [A term that both sides of OR share ran before its guards](bug-H504-shared-term-precedes-guards.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_values]` |
+| H505 | [A long generate_series failed under a window or with a volatile bound](bug-H505-long-series-fails.md) | fixed | `tests/cluster/test_row_order.py::test_long_series_streams` |
+| H506 | [`$1::varchar::domain` failed instead of truncating](bug-H506-cast-to-domain-does-not-truncate.md) | fixed | `tests/cluster/test_inferred_parameters.py::test_parameter_of_domain_type_is_not_truncated` |
+| H507 | [After the entry of a partition table was deleted, an import into the parent skipped the file](bug-H507-import-after-deleted-partition-entry.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_deleted_entry_of_a_partition_or_its_parent_applies_to_both` |
+| H601 | [A purge follows a staging table that DELETE has emptied](bug-H601-delete-keeps-lineage.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_spares_a_table_that_only_shares_its_staging_table` |
+| H602 | [RESTORE can exhaust the sequence of another user](bug-H602-restore-moves-foreign-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_moves_no_sequence_of_another_user` |
+| H603 | [A restored table and its staging table get different sequences](bug-H603-restored-tables-split-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_table_and_its_staging_table_share_their_sequence_again` |
+| H604 | [RESTORE misses an owned sequence without a default, and a reversed one](bug-H604-restore-misses-owned-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_owned_sequence_follows_the_restored_values` |
+| H606 | [RESTORE PARTITION misses a rewrite by release 3 across a drop](bug-H606-unrecorded-rewrite-of-dropped-table.md) | fixed | `tests/cluster/test_release_3_history.py::test_partition_is_restored_only_without_a_rewrite` |
+| H607 | [RESTORE misses more expressions over a recreated enum](bug-H607-restore-ignores-named-enum.md) | fixed | `tests/cluster/test_restore_meaning.py::test_expression_that_names_a_recreated_enum_is_validated` |
+| H702 | [nextval repeated values after ALTER SEQUENCE and setval in one transaction](bug-H702-setval-after-alter-repeats-values.md) | fixed | `tests/cluster/test_sequence_calls.py::test_setval_after_alter_sequence_repeats_no_value_of_another_session` |
+| H703 | [ATTACH refuses a default that a dump gives the parent later](bug-H703-dump-with-owned-sequence-default.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_dump_restores_the_default_of_a_partition` |
+| H704 | [FROM ONLY returns the rows of all partitions](bug-H704-only-reads-partitions.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_only_follows_the_kind_in_the_catalogs` |
+| H705 | [A type change validates a CHECK that its statement drops](bug-H705-check-of-dropped-column-validated.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
+| H804 | [A damaged identity in the target stopped every backup](bug-H804-damaged-identity-of-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_next_run_repairs_each_lost_or_damaged_object_of_the_log` |
+| M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_blocking_build_of_a_large_partition_stays_within_the_documented_size` |
+| Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[outer_join_subqueries]` |
+| Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | fixed | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
+| V132 | [the purge of a detached partition left its keys in the former parent](bug-V132-purge-leaves-merged-entries.md), whose remainder was F609 | fixed | `tests/cluster/test_merged_index.py::test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_expired` |
+| V231 | The same bug as F803 | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_files_whose_rows_came_through_a_staging_table` |
 
-## Fixed: since release 2
+## Fixed: found between releases 2 and 3
 
 | ID | Bug | State | Test |
 |---|---|---|---|
+| Q96 | [A guard that calls a function runs after the condition that it guards](bug-Q96-guard-that-calls-a-function.md) | fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
+| Q124 | [An IN list of one item does not match an equality key](bug-Q124-false-errors-of-in-lists.md) | fixed | `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql` |
+| V05 | [EXISTS does not end a recursion that it reads through a query with two references](bug-V05-recursion-through-named-query.md) | fixed | `tests/cluster/test_refused_forms.py::test_exists_ends_a_recursion_through_another_named_query` |
+| V204 | [Views and CREATE TABLE AS dropped the domains of columns](bug-V204-domains-of-outputs.md) | fixed | `tests/cluster/statement_scripts/domain_outputs.sql`, `tests/cluster/test_feature_combinations.py::test_table_from_query_keeps_the_domain_of_a_cast` |
+| V241 | [A burst of more than 128 connections waited for a second](bug-V241-listen-backlog.md) | fixed | |
+| V251 | [An erased key stayed in `residency-plan`](bug-V251-erased-key-in-residency-plan.md) | fixed | |
+| V252 | [The dependents of a table that `reincarnate` dropped were unusable](bug-V252-dependents-of-a-lost-table.md) | fixed | |
+| V253 | [`fenceline_erased_purges` rose while the bucket still had the value](bug-V253-purge-counted-before-deletion.md) | fixed | |
+| V281 | [REVOKE from an owner had no effect, and a former owner kept its grants](bug-V281-revoke-from-owner.md) | fixed | |
+| V282 | [A GRANT that named REFERENCES, TRIGGER or MAINTAIN failed](bug-V282-references-privilege.md) | fixed | |
+| V283 | [A CHECK with a guard refused valid rows](bug-V283-guard-in-check.md) | fixed | |
+| V284 | [LOCK TABLE kept the old definitions of tables that it did not name](bug-V284-lock-keeps-other-definitions.md) | fixed | |
+| V285 | [RESTORE PARTITION and partition bounds skipped the constraints of a domain](bug-V285-unchecked-domain-values.md) | fixed | |
+| V286 | [ALTER COLUMN TYPE left a CHECK violated, or failed for a generated column](bug-V286-type-change-checks.md) | fixed | |
+| V287 | [A foreign key check read the referenced table again for each chunk of keys](bug-V287-foreign-key-chunks.md) | fixed | |
 | I120 | [Import loaded a grand total after a missed subtotal](bug-I120-grand-total-after-missed-subtotal.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet`, `test_refuses_a_grand_total_above_a_numeric_footer` |
 | I121 | [Import stored the escapes of COPY's text format unless the delimiter was a tab](bug-I121-copy-text-with-other-delimiter.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names`, `test_refuses_control_sequences_beside_a_value_in_quotes` |
 | L58 | [A cleanly stopped primary of release 1 is never forgotten](bug-L58-release-1-primary-not-forgotten.md) | fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_a_stop_that_only_the_lease_records` |

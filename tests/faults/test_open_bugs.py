@@ -149,7 +149,8 @@ def run_script(system, script):
 
 
 DIFFERENT_SCRIPTS = {
-    "G103": """SELECT EXISTS (SELECT FROM generate_series(1, 5) n WHERE pg_try_advisory_xact_lock(n));
+    "G103": """SELECT EXISTS (SELECT FROM generate_series(1, 5) n
+        WHERE pg_try_advisory_xact_lock(n));
         SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'""",
     "G201": """CREATE SEQUENCE s; SELECT * FROM (SELECT nextval('s') FROM generate_series(1, 5)) q
         LIMIT 1; SELECT nextval('s')""",
