@@ -1,7 +1,6 @@
 #include "log/log_reader.h"
 
 #include "common/checksum.h"
-#include "log/truncation_bound.h"
 
 namespace fenceline {
 namespace {
@@ -69,6 +68,7 @@ void LogReader::check_lease(const proto::Lease& lease) {
         lease.format_version(), kFormatVersion);
   }
   check_incarnation(effects_, kLeaseKey, IncarnationId{lease.incarnation()}, state_.incarnation);
+  if (!last_lease_ || is_older(last_lease_->checkpoint(), lease.checkpoint())) last_lease_ = lease;
   require_slots(lease.next_slot(), fmt::format("`lease` has next_slot={:#x}", lease.next_slot()));
 }
 
@@ -189,9 +189,13 @@ void LogReader::handle_stored_slot(const SlotRead& read, const EffectResult& res
   }
   const bool is_far_behind = pass_->unwritten_slot > index + kSlotsPerCheckpointRead;
   const SlotIndex interval = is_far_behind ? kMinSlotsPerCheckpointRead : kSlotsPerCheckpointRead;
+  if (!state_.is_next_slot(*slot)) return check_truncation(index, apply_and_continue);
   // A stalled candidate's TAKEOVER can land in a truncated slot, with a valid checksum chain.
-  if (is_takeover(*slot) || !state_.is_next_slot(*slot))
-    return check_truncation(index, apply_and_continue);
+  if (is_takeover(*slot)) {
+    return read_routine_bound(index, [=, this](const auto& pointer) {
+      handle_checkpoint(index, pointer, apply_and_continue);
+    });
+  }
   if (index % interval != 0) return apply_and_continue();
   read_checkpoint(effects_, state_.incarnation, [=, this](const auto& pointer, const EntityTag&) {
     pointer ? handle_checkpoint(index, pointer, apply_and_continue) : apply_and_continue();
@@ -229,7 +233,7 @@ void LogReader::handle_missing_slot(const SlotRead& read) {
                                   replies->predecessor = result;
                                   conclude();
                                 });
-  read_truncation_bound(effects_, state_.incarnation, read.index, [=](const auto& pointer) {
+  read_routine_bound(read.index, [=](const auto& pointer) {
     replies->pointer = pointer;
     conclude();
   });
@@ -261,6 +265,12 @@ void LogReader::check_applied_slot(SlotIndex index, Checksum checksum, const Eff
         "server applied",
         format_slot_key(index));
   });
+}
+
+void LogReader::read_routine_bound(SlotIndex index, PointerCallback callback) {
+  if (!last_lease_)
+    return read_truncation_bound(effects_, state_.incarnation, index, std::move(callback));
+  read_truncation_bound(effects_, state_.incarnation, index, *last_lease_, std::move(callback));
 }
 
 void LogReader::check_truncation(SlotIndex index, std::function<void()> if_not_truncated) {

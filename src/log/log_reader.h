@@ -8,6 +8,7 @@
 #include "log/effects.h"
 #include "log/log_state.h"
 #include "log/recent_slots.h"
+#include "log/truncation_bound.h"
 
 namespace fenceline {
 
@@ -116,6 +117,8 @@ class LogReader {
   void check_applied_slot(SlotIndex index, Checksum checksum, const EffectResult& result,
                           const std::function<void()>& if_equal);
   void finish_at_missing_slot(SlotIndex index);
+  /// With `last_lease_`, a routine pass does not depend on a reply from `lease`.
+  void read_routine_bound(SlotIndex index, PointerCallback callback);
   void check_truncation(SlotIndex index, std::function<void()> if_not_truncated);
   void handle_checkpoint(SlotIndex index, const Result<proto::CheckpointPointer>& pointer,
                          const std::function<void()>& if_not_truncated);
@@ -131,6 +134,8 @@ class LogReader {
   RecentSlots recent_slots_;
   SlotIndex required_next_slot_ = 0;
   std::string requirement_evidence_;
+  /// Of `check_lease`: the one with the newest pointer.
+  std::optional<proto::Lease> last_lease_;
   std::optional<SnapshotRepair> snapshot_repair_;
   /// Shared with its probe, which can outlast it.
   std::shared_ptr<Pass> pass_;

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kListingInterval = std::chrono::milliseconds(250);
 /// Keeps the read of `lease` from failing most passes while the store rejects many requests.
 constexpr int kMaxLeaseAttemptCount = 4;
+/// From the reply to the read of `checkpoint` on.
+constexpr Duration kOptionalLeaseTimeout = std::chrono::milliseconds(250);
 
 proto::CheckpointPointer find_newest_snapshot(const std::vector<std::string>& keys) {
   proto::CheckpointPointer newest;
@@ -102,30 +104,51 @@ struct TruncationBoundRead {
   std::optional<SharedBytes> damaged_bytes;
 };
 
+/// The two reads are concurrent, so that `lease` adds no round trip.
+void read_with_lease(Effects& effects, IncarnationId incarnation, SlotIndex index,
+                     const std::optional<proto::Lease>& earlier_lease, PointerCallback callback) {
+  struct Replies {
+    PointerCallback callback;
+    std::optional<Result<proto::CheckpointPointer>> pointer;
+    std::optional<EffectResult> lease;
+    bool is_lease_optional = false;
+  };
+  const auto replies = std::make_shared<Replies>(std::move(callback));
+  const auto conclude = [replies](bool has_timed_out) {
+    if (!replies->callback || !replies->pointer || (!replies->lease && !has_timed_out)) return;
+    const Result<proto::CheckpointPointer>& pointer = *replies->pointer;
+    const bool uses_lease =
+        pointer && replies->lease && (*replies->lease || !replies->is_lease_optional);
+    std::exchange(replies->callback,
+                  nullptr)(uses_lease ? apply_lease(*pointer, *replies->lease) : pointer);
+  };
+  const auto handle_pointer = [=, &effects](const Result<proto::CheckpointPointer>& pointer) {
+    replies->pointer = pointer;
+    // Only the present `lease` distinguishes a late write from a restore.
+    replies->is_lease_optional = pointer && earlier_lease &&
+                                 !is_older(*pointer, select_checkpoint(*pointer, *earlier_lease));
+    if (replies->is_lease_optional && !replies->lease)
+      effects.start_timer(kOptionalLeaseTimeout, [=] { conclude(true); });
+    conclude(false);
+  };
+  const TruncationBoundRead read{&effects, incarnation, index, handle_pointer};
+  read.require_damaged_checkpoint(&TruncationBoundRead::read_lease);
+  read_stable_lease(effects, [=](const EffectResult& result) {
+    replies->lease = result;
+    conclude(false);
+  });
+}
+
 }  // namespace
 
 void read_truncation_bound(Effects& effects, IncarnationId incarnation, SlotIndex index,
                            PointerCallback callback) {
-  // The two reads are concurrent, so that `lease` adds no round trip.
-  struct Replies {
-    std::optional<Result<proto::CheckpointPointer>> pointer;
-    std::optional<EffectResult> lease;
-  };
-  const auto replies = std::make_shared<Replies>();
-  const auto conclude = [replies, callback = std::move(callback)] {
-    if (!replies->pointer || !replies->lease) return;
-    callback(*replies->pointer ? apply_lease(**replies->pointer, *replies->lease)
-                               : *replies->pointer);
-  };
-  const TruncationBoundRead read{&effects, incarnation, index, [=](const auto& pointer) {
-                                   replies->pointer = pointer;
-                                   conclude();
-                                 }};
-  read.require_damaged_checkpoint(&TruncationBoundRead::read_lease);
-  read_stable_lease(effects, [=](const EffectResult& result) {
-    replies->lease = result;
-    conclude();
-  });
+  read_with_lease(effects, incarnation, index, std::nullopt, std::move(callback));
+}
+
+void read_truncation_bound(Effects& effects, IncarnationId incarnation, SlotIndex index,
+                           const proto::Lease& lease, PointerCallback callback) {
+  read_with_lease(effects, incarnation, index, lease, std::move(callback));
 }
 
 }  // namespace fenceline

@@ -336,7 +336,11 @@ void LeaseKeeper::write_lease() {
     }
     if (state_ == State::kReleasing) return write_lease();
     state_ = State::kHolding;
-    if (effects_.get_time() >= expiry_) validity_start_ = effects_.get_time();
+    if (effects_.get_time() >= expiry_) {
+      validity_start_ = effects_.get_time();
+      // The first primary of a database has read no lease.
+      log_.check_lease(own_lease_);
+    }
     expiry_ = send_time + options_.get_lease_validity();
     if (is_renewal_requested()) return write_lease();
     const TimePoint renewal_time = send_time + options_.lease_period / kRenewalsPerPeriod;
