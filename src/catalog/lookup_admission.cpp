@@ -27,9 +27,8 @@ Task<Status> LookupAdmission::wait_for_admission(Role role, std::size_t read_cou
   admission_count.Increment();
   const std::size_t size = std::min(read_count, kMaxConcurrentReadCount) * kReadSize;
   AsyncSemaphore& semaphore = role == Role::kLookup ? lookups : fragments;
-  CO_ASSIGN_OR_RETURN(auto permit,
-                      co_await semaphore.acquire_permit(
-                          size, interruption != nullptr ? *interruption : kNoInterruption));
+  if (interruption == nullptr) interruption = &kNoInterruption;
+  CO_ASSIGN_OR_RETURN(auto permit, co_await semaphore.acquire_permit(size, *interruption));
   permit_.emplace(std::move(permit));
   // Lookups continue when other statements hold the whole budget.
   std::ignore = memory_.resize(std::min(size, get_capacity()));

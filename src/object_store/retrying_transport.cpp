@@ -46,7 +46,8 @@ class RetryingTransport final : public HttpTransport {
         const Duration pause = upload_resume_time_.load() - Clock::now();
         if (pause > Duration::zero()) co_await sleep_for(pause);
       }
-      Result<HttpResponse> response = co_await inner_->send_request(retry ? *retry : request);
+      const HttpRequest& attempt = retry ? *retry : request;
+      Result<HttpResponse> response = co_await inner_->send_request(attempt);
       if (!response && response.error().code == ErrorCode::kThrottled) co_return response;
       const std::optional<StoreFailure> failure =
           response ? find_failure(request, *response)
