@@ -134,11 +134,10 @@ Status append_normalized_object(std::string& output, JsonScanner& input) {
     RETURN_IF_ERROR(check_batch_size(size += value.size()));
   }
   output += '{';
-  for (std::string_view separator; const auto& [key, value] : members)
-    output.append(std::exchange(separator, ", "))
-        .append(quote_json_string(key.second))
-        .append(": ")
-        .append(value);
+  for (std::string_view separator; const auto& [key, value] : members) {
+    ASSIGN_OR_RETURN(const std::string quoted_key, quote_json_string(key.second));
+    output.append(std::exchange(separator, ", ")).append(quoted_key).append(": ").append(value);
+  }
   output += '}';
   return {};
 }
@@ -162,7 +161,7 @@ Status append_normalized(std::string& output, JsonScanner& input) {
   if (get_json_kind(scalar) == JsonKind::kNumber)
     return normalize_numeric_text(scalar).transform(append);
   if (scalar.contains('\\'))
-    return unquote_json_string(scalar).transform(quote_json_string).transform(append);
+    return unquote_json_string(scalar).and_then(quote_json_string).transform(append);
   append(scalar);
   return {};
 }
@@ -216,12 +215,14 @@ JsonKind get_json_kind(std::string_view json) {
   }
 }
 
-std::vector<JsonItem> split_json(std::string_view json) {
+Result<std::vector<JsonItem>> split_json(std::string_view json) {
   std::vector<JsonItem> items;
   JsonScanner input{json};
   const bool is_object = input.accept("{");
   if (!is_object && !input.accept("[")) return items;
   for (; !input.accept(is_object ? "}" : "]"); input.accept(",")) {
+    if (items.size() == items.capacity())
+      RETURN_IF_ERROR(check_allocation(2 * items.size() * sizeof(JsonItem)));
     JsonItem& item = items.emplace_back();
     if (is_object) {
       item.key = input.take_value();
@@ -257,8 +258,20 @@ Result<std::string> unquote_json_string(std::string_view json) {
   return text.append(rest);
 }
 
-std::string quote_json_string(std::string_view text) {
-  std::string json = "\"";
+Result<std::string> quote_json_string(std::string_view text) {
+  // A control character takes up to 6 bytes.
+  std::size_t size = text.size() + 2;
+  for (const char character : text) {
+    if (kEscapedCharacters.contains(character)) {
+      size += 1;
+    } else if (static_cast<unsigned char>(character) < ' ') {
+      size += 5;
+    }
+  }
+  RETURN_IF_ERROR(check_allocation(size));
+  std::string json;
+  json.reserve(size);
+  json += '"';
   for (const char character : text) {
     if (const std::size_t index = kEscapedCharacters.find(character); index != text.npos) {
       json += {'\\', kEscapeLetters[index]};
@@ -268,7 +281,8 @@ std::string quote_json_string(std::string_view text) {
       json += character;
     }
   }
-  return json + '"';
+  json += '"';
+  return json;
 }
 
 }  // namespace fenceline

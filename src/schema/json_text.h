@@ -33,11 +33,12 @@ struct JsonItem {
 
 /// In these three, `json` is valid and has no white space around it.
 JsonKind get_json_kind(std::string_view json);
-/// Returns nothing for a scalar.
-std::vector<JsonItem> split_json(std::string_view json);
+/// Returns nothing for a scalar. Errors: those of `check_allocation`.
+[[nodiscard]] Result<std::vector<JsonItem>> split_json(std::string_view json);
 /// Errors: kUntranslatableCharacter for U+0000; kInvalidTextRepresentation for a single surrogate.
 [[nodiscard]] Result<std::string> unquote_json_string(std::string_view json);
 
-std::string quote_json_string(std::string_view text);
+/// Errors: those of `check_allocation`.
+[[nodiscard]] Result<std::string> quote_json_string(std::string_view text);
 
 }  // namespace fenceline

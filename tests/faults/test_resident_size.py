@@ -7,9 +7,12 @@ from pathlib import Path
 import pytest
 from faults.fault_steps import LONG_LEASE
 from psycopg.errors import OutOfMemory, QueryCanceled
+from support.statements import expect_error
 
 BUDGET = 192 << 20
 CACHE_SIZE = 16 << 20
+CONTROL_CHARACTERS = "repeat(chr(1), n * 45000000)"
+JSON_ARRAY = "('[' || repeat('1,', n * 15000000) || '1]')::json"
 REPORTS = [
     "SELECT max(c) FROM (SELECT count(*) c FROM events GROUP BY body) s",
     "SELECT count(*) FROM events a JOIN events b USING (body)",
@@ -51,6 +54,30 @@ def test_concurrent_reports_stay_within_the_documented_size(start_deployment):
     with ThreadPoolExecutor(24) as executor:
         list(executor.map(run_report, REPORTS * 8))
     assert read_peak_resident_size(replica) - initial_size < CACHE_SIZE + 2.5 * BUDGET
+
+
+@pytest.mark.uninstrumented("it measures resident memory")
+@pytest.mark.parametrize(
+    "expression, sqlstate",
+    [
+        (f"to_json({CONTROL_CHARACTERS})", "53200"),
+        (f"json_build_object({CONTROL_CHARACTERS}, 1)", "53200"),
+        (f"jsonb_set('{{}}', ARRAY[{CONTROL_CHARACTERS}], '1')", "53200"),
+        (f"{JSON_ARRAY} -> 5", "53200"),
+        (f"(SELECT count(*) FROM json_array_elements({JSON_ARRAY}))", "53200"),
+        (f"{CONTROL_CHARACTERS}::integer", "22P02"),
+    ],
+)
+def test_expanded_value_stays_within_the_documented_size(start_deployment, expression, sqlstate):
+    options = (f"--query-memory={BUDGET}", f"--memory-cache={CACHE_SIZE}")
+    deployment = start_deployment(LONG_LEASE, *options, candidates=1, replicas=0)
+    (primary,) = deployment.candidates
+    with deployment.connect() as client:
+        client.execute("SELECT sum(g) FROM generate_series(1, 3) g")
+        initial_size = read_peak_resident_size(primary)
+        with expect_error(sqlstate):
+            client.execute(f"SELECT length(({expression})::text) FROM generate_series(1, 1) n")
+    assert read_peak_resident_size(primary) - initial_size < CACHE_SIZE + 2.5 * BUDGET
 
 
 def check_build_size(start_deployment, setup_statements, build_statement):

@@ -3,8 +3,18 @@
 #include <nlohmann/json.hpp>
 
 namespace fenceline {
+namespace {
+
+/// A message can quote a whole value, and DuckDB copies its JSON many times. No client receives
+/// this much of it.
+constexpr std::size_t kMaxFieldSize = 64 << 10;
+
+}  // namespace
 
 SqlException::SqlException(Error error) : error_(std::move(error)) {
+  for (std::string* field : {&error_.message, &error_.detail}) {
+    if (field->size() > kMaxFieldSize) *field = field->substr(0, kMaxFieldSize);
+  }
   const nlohmann::json fields{{"exception_type", "Invalid Input"},
                               {"exception_message", error_.message},
                               {kCodeKey, std::to_string(std::to_underlying(error_.code))},

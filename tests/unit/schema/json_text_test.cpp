@@ -46,7 +46,7 @@ TEST(JsonText, normalizes_each_notation_of_a_document_to_one_text) {
     RC_ASSERT(expect_ok(normalize_jsonb_text(document.dump(1, '\t', /*ensure_ascii=*/true))) ==
               text);
     RC_ASSERT(expect_ok(normalize_jsonb_text(text)) == text);
-    RC_ASSERT(split_json(text).size() == (document.is_structured() ? document.size() : 0));
+    RC_ASSERT(split_json(text)->size() == (document.is_structured() ? document.size() : 0));
   });
 }
 

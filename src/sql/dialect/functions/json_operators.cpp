@@ -40,6 +40,8 @@ struct SqlTraits<JsonText<Id, String>> : StringTraits<Id> {
 
 namespace {
 
+std::vector<JsonItem> parse_items(Text json) { return get_or_throw(split_json(json)); }
+
 Text get_kind_name(Text json) {
   constexpr std::array kNames{"null", "string", "number", "boolean", "array", "object"};
   return kNames[std::to_underlying(get_json_kind(json))];
@@ -66,14 +68,14 @@ std::size_t resolve_index(std::span<const JsonItem> items, std::int64_t index) {
 
 std::optional<Text> find_item(Text json, Text key) {
   std::optional<Text> value;
-  for (const JsonItem& item : split_json(json)) {
+  for (const JsonItem& item : parse_items(json)) {
     if (is_string_of(item.key, key)) value = item.value;
   }
   return value;
 }
 
 std::optional<Text> find_item(Text json, std::int32_t index) {
-  const std::vector<JsonItem> items = split_json(json);
+  const std::vector<JsonItem> items = parse_items(json);
   const std::size_t position = resolve_index(items, index);
   if (get_json_kind(json) != kArray || position == items.size()) return std::nullopt;
   return items[position].value;
@@ -119,8 +121,8 @@ bool contains_value(Text outer, Text inner) {
   if (kind == kNumber)
     return Numeric::from_text(outer).to_sort_key() == Numeric::from_text(inner).to_sort_key();
   if (kind < kArray) return false;
-  const std::vector<JsonItem> candidates = split_json(outer);
-  return std::ranges::all_of(split_json(inner), [&](const JsonItem& item) {
+  const std::vector<JsonItem> candidates = parse_items(outer);
+  return std::ranges::all_of(parse_items(inner), [&](const JsonItem& item) {
     return std::ranges::any_of(candidates, [&](const JsonItem& candidate) {
       return candidate.key == item.key && contains_value(candidate.value, item.value);
     });
@@ -142,7 +144,7 @@ bool has_item_key(const JsonItem& item, Text key) {
 bool has_key(Jsonb json, Text key) {
   check_statement_limits();
   return is_string_of(json.text, key) ||
-         std::ranges::any_of(split_json(json.text),
+         std::ranges::any_of(parse_items(json.text),
                              [&](const JsonItem& item) { return has_item_key(item, key); });
 }
 
@@ -164,7 +166,7 @@ OwnedJsonb concatenate_documents(Jsonb left, Jsonb right) {
   std::vector<JsonItem> items;
   for (const Text json : {left.text, right.text}) {
     std::ranges::copy(
-        get_json_kind(json) == kind ? split_json(json) : std::vector{JsonItem{.value = json}},
+        get_json_kind(json) == kind ? parse_items(json) : std::vector{JsonItem{.value = json}},
         std::back_inserter(items));
   }
   return join_items(kind, items);
@@ -172,7 +174,7 @@ OwnedJsonb concatenate_documents(Jsonb left, Jsonb right) {
 
 OwnedJsonb delete_keys(Jsonb json, const Array<Text>& keys) {
   if (get_json_kind(json.text) != kObject) require_kind(json.text, kArray, "delete from");
-  std::vector<JsonItem> items = split_json(json.text);
+  std::vector<JsonItem> items = parse_items(json.text);
   for (const std::optional<Text>& key : keys) {
     check_statement_limits();
     std::erase_if(items, [&](const JsonItem& item) { return key && has_item_key(item, *key); });
@@ -182,7 +184,7 @@ OwnedJsonb delete_keys(Jsonb json, const Array<Text>& keys) {
 
 OwnedJsonb delete_element(Jsonb json, std::int32_t index) {
   std::vector<JsonItem> items =
-      split_json(require_kind(json.text, kArray, "delete an element from"));
+      parse_items(require_kind(json.text, kArray, "delete an element from"));
   if (const std::size_t position = resolve_index(items, index); position < items.size())
     items.erase(items.begin() + static_cast<std::ptrdiff_t>(position));
   return join_items(kArray, items);
@@ -196,8 +198,8 @@ OwnedJsonb set_path(Text json, std::span<const std::optional<Text>> path, Text v
   const Text step = path[0].value_or("");
   const JsonKind kind = get_json_kind(json);
   if (kind < kArray) return {std::string(json)};
-  std::vector<JsonItem> items = split_json(json);
-  const std::string key = kind == kObject ? quote_json_string(step) : "";
+  std::vector<JsonItem> items = parse_items(json);
+  const std::string key = kind == kObject ? get_or_throw(quote_json_string(step)) : "";
   std::int32_t index = 0;
   if (kind == kArray && !absl::SimpleAtoi(step, &index))
     throw_error(ErrorCode::kInvalidTextRepresentation, "path element \"{}\" is not an integer",
@@ -228,7 +230,7 @@ void append_sort_key(EncodedKey& key, Text json) {
   if (kind == kString) return append_key_value(key, get_or_throw(unquote_json_string(json)));
   if (kind == kNumber) return append_key_value(key, Numeric::from_text(json).to_sort_key());
   if (kind < kArray) return key.push_back(json.front());
-  const std::vector<JsonItem> items = split_json(json);
+  const std::vector<JsonItem> items = parse_items(json);
   append_key_value(key, std::ssize(items));
   for (const JsonItem& item : items) {
     if (kind == kObject) append_sort_key(key, item.key);
@@ -245,10 +247,12 @@ Bytea make_sort_key(Jsonb json) {
 
 template <typename T>
 Array<T> list_items(Text json, JsonKind kind, auto convert_item) {
+  const std::vector<JsonItem> items = parse_items(
+      require_kind(json, kind, kind == kArray ? "extract elements from" : "extract keys from"));
   Array<T> values;
-  for (const JsonItem& item : split_json(require_kind(
-           json, kind, kind == kArray ? "extract elements from" : "extract keys from")))
-    values.emplace_back(convert_item(item));
+  get_or_throw(check_allocation(items.size() * sizeof(std::optional<T>)));
+  values.reserve(items.size());
+  for (const JsonItem& item : items) values.emplace_back(convert_item(item));
   return values;
 }
 
@@ -263,7 +267,7 @@ void add_accessors(FunctionRegistry& registry, const std::string& type_name) {
   registry.add(type_name + "_typeof", [](Json json) { return get_kind_name(json.text); });
   registry.add(type_name + "_array_length", [](Json json) {
     return static_cast<std::int32_t>(
-        split_json(require_kind(json.text, kArray, "get the array length of")).size());
+        parse_items(require_kind(json.text, kArray, "get the array length of")).size());
   });
   registry.add(type_name + "_array_elements", [](Json json) {
     return list_items<Json>(json.text, kArray,
