@@ -15,8 +15,8 @@ lease that a server has read saves the request, but a server that lags behind a 
 simulator got the fault first: with half of the writes of `checkpoint` late, the unchanged protocol failed in 28 of 750 seeds.
 
 **A regression.** At first every pass needed a reply from `lease`, so a former primary whose requests for that key hung failed its `latest` reads. A
-routine pass now waits 250 ms for it, and then uses `checkpoint` alone, unless that is behind the last lease that the server saw. A server could miss
-commits only if it also lagged behind a truncation, and a write of `checkpoint` were later than the retention period. Using the remembered pointer
+routine pass now waits 250 ms for it, and then uses `checkpoint` alone, unless that is behind the last lease that the server saw. That left
+[J104](bug-J104-stale-latest-read-without-lease.md). Using the remembered pointer
 itself hid restores from the simulator's servers.
 
 **Cost.** Each read of the end of the log also reads `lease`, concurrently: one more request for a `latest` read or a poll, and no further round trip.

@@ -161,6 +161,14 @@ active proctype Commands() {
   do
   /* A starting server. Only a second takeover can fork the log, and only after `lease_log`. */
   :: d_step { read_log(); assert(!has_fork || lease_epoch > 2) }
+  /* A running server without a reply from `lease` takes no deleted slot for the end of the log. */
+  :: d_step {
+#ifndef WITHOUT_SNAPSHOT_PROBE
+      LENGTH(checkpoint) >= truncation_slot;
+#endif
+      for (slot_index : LENGTH(checkpoint) .. LENGTH(lease_log) - 1) { assert(slots[slot_index] != 0) }
+      skip
+    }
   /* Verifier::verify_fence */
   :: d_step {
       for (slot_index : 0 .. LENGTH(lease_log) - 1) {

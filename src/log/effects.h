@@ -13,6 +13,7 @@
 
 #include "common/object_reference.h"
 #include "object_store/object_store.h"
+#include "object_store/store_clock.h"
 
 /// How the protocol's state machines request I/O without performing it. A machine queues an effect
 /// with a continuation. The driver, which is either a server or the simulator, performs the effect
@@ -21,6 +22,8 @@ namespace fenceline {
 
 struct ReadEffect {
   std::string key;
+  /// Only the existence of the object matters, so the driver may return a part of it.
+  bool is_probe = false;
 };
 struct WriteEffect {
   std::string key;
@@ -80,8 +83,9 @@ class EffectQueue {
  public:
   /// The driver calls this before each event.
   void set_time(TimePoint now) { now_ = now; }
-  /// The wall clock only dates commits.
+  /// These two clocks only date commits.
   void set_wall_time(absl::Time now) { wall_time_ = now; }
+  void set_store_time(std::optional<StoreTime> now) { store_time_ = now; }
   /// Declares that the driver performs listings, which omit a new object for at most `delay`.
   void set_listing_delay(Duration delay) { listing_delay_ = delay; }
   std::vector<std::pair<EffectId, Effect>> take_effects() { return std::exchange(queued_, {}); }
@@ -96,6 +100,7 @@ class EffectQueue {
   std::optional<std::string> stop_reason_;
   TimePoint now_;
   absl::Time wall_time_;
+  std::optional<StoreTime> store_time_;
   std::optional<Duration> listing_delay_;
   EffectId last_id_ = 0;
   std::vector<std::pair<EffectId, Effect>> queued_;
@@ -111,6 +116,7 @@ class Effects {
 
   TimePoint get_time() const { return queue_.now_; }
   absl::Time get_wall_time() const { return queue_.wall_time_; }
+  const std::optional<StoreTime>& get_store_time() const { return queue_.store_time_; }
   /// See `EffectQueue::set_listing_delay`.
   std::optional<Duration> get_listing_delay() const { return queue_.listing_delay_; }
   void request_effect(Effect effect, Continuation continuation);

@@ -104,38 +104,69 @@ struct TruncationBoundRead {
   std::optional<SharedBytes> damaged_bytes;
 };
 
-/// The two reads are concurrent, so that `lease` adds no round trip.
+/// Combines the replies of `checkpoint` and `lease`, which are read concurrently so that `lease`
+/// adds no round trip.
+struct BoundReplies : std::enable_shared_from_this<BoundReplies> {
+  BoundReplies(Effects& effects, SlotIndex index, PointerCallback callback)
+      : effects(effects), index(index), callback(std::move(callback)) {}
+
+  void conclude() {
+    if (!callback || !pointer) return;
+    if (lease && !*pointer) return finish(*pointer);
+    if (lease && (*lease || is_absent(*lease) || !is_lease_optional))
+      return finish(apply_lease(**pointer, *lease));
+    if (is_lease_optional && (lease || has_timed_out)) confirm_pointer();
+  }
+
+  /// A late write may have moved the pointer back. But a truncation deletes its snapshot before the
+  /// slot `index`, which was read earlier.
+  void confirm_pointer() {
+    const proto::CheckpointPointer& stored = pointer.value().value();
+    if (stored.next_slot() == 0 || stored.next_slot() > index) return finish(stored);
+    if (std::exchange(is_probing, true)) return;
+    effects.request_effect(ReadEffect{format_snapshot_key(stored), true},
+                           [owner = shared_from_this(), stored](const EffectResult& result) {
+                             if (result) owner->finish(stored);
+                             owner->is_lease_optional = false;
+                             owner->conclude();
+                           });
+  }
+
+  void finish(const Result<proto::CheckpointPointer>& result) {
+    if (callback) std::exchange(callback, nullptr)(result);
+  }
+
+  Effects& effects;
+  SlotIndex index;
+  PointerCallback callback;
+  std::optional<Result<proto::CheckpointPointer>> pointer;
+  std::optional<EffectResult> lease;
+  bool is_lease_optional = false;
+  bool has_timed_out = false;
+  bool is_probing = false;
+};
+
 void read_with_lease(Effects& effects, IncarnationId incarnation, SlotIndex index,
                      const std::optional<proto::Lease>& earlier_lease, PointerCallback callback) {
-  struct Replies {
-    PointerCallback callback;
-    std::optional<Result<proto::CheckpointPointer>> pointer;
-    std::optional<EffectResult> lease;
-    bool is_lease_optional = false;
-  };
-  const auto replies = std::make_shared<Replies>(std::move(callback));
-  const auto conclude = [replies](bool has_timed_out) {
-    if (!replies->callback || !replies->pointer || (!replies->lease && !has_timed_out)) return;
-    const Result<proto::CheckpointPointer>& pointer = *replies->pointer;
-    const bool uses_lease =
-        pointer && replies->lease && (*replies->lease || !replies->is_lease_optional);
-    std::exchange(replies->callback,
-                  nullptr)(uses_lease ? apply_lease(*pointer, *replies->lease) : pointer);
-  };
+  const auto replies = std::make_shared<BoundReplies>(effects, index, std::move(callback));
   const auto handle_pointer = [=, &effects](const Result<proto::CheckpointPointer>& pointer) {
     replies->pointer = pointer;
     // Only the present `lease` distinguishes a late write from a restore.
     replies->is_lease_optional = pointer && earlier_lease &&
                                  !is_older(*pointer, select_checkpoint(*pointer, *earlier_lease));
-    if (replies->is_lease_optional && !replies->lease)
-      effects.start_timer(kOptionalLeaseTimeout, [=] { conclude(true); });
-    conclude(false);
+    if (replies->is_lease_optional && !replies->lease) {
+      effects.start_timer(kOptionalLeaseTimeout, [=] {
+        replies->has_timed_out = true;
+        replies->conclude();
+      });
+    }
+    replies->conclude();
   };
   const TruncationBoundRead read{&effects, incarnation, index, handle_pointer};
   read.require_damaged_checkpoint(&TruncationBoundRead::read_lease);
   read_stable_lease(effects, [=](const EffectResult& result) {
     replies->lease = result;
-    conclude(false);
+    replies->conclude();
   });
 }
 

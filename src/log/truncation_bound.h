@@ -15,8 +15,8 @@ using PointerCallback = std::function<void(const Result<proto::CheckpointPointer
 /// newest listed snapshot instead, and has no epoch.
 void read_truncation_bound(Effects& effects, IncarnationId incarnation, SlotIndex index,
                            PointerCallback callback);
-/// The same, but `checkpoint` alone suffices if it is not behind the earlier `lease`, and the
-/// present one is unreadable or slow.
+/// The same, but `checkpoint` alone suffices if the present `lease` is unreadable or slow, the
+/// pointer is not behind the earlier `lease`, and its snapshot still exists.
 void read_truncation_bound(Effects& effects, IncarnationId incarnation, SlotIndex index,
                            const proto::Lease& lease, PointerCallback callback);
 

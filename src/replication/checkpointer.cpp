@@ -228,7 +228,8 @@ void Checkpointer::truncate_log_if_due() {
   } else if (truncation_slot_ == 0 || !truncation_schedule_.start_if_due(now)) {
     return wait_for_next_round();
   }
-  // A copy that is too slow for the slots of its checkpoint then misses that snapshot too.
+  // A copy that is too slow for the slots of its checkpoint then misses that snapshot too, and so
+  // does a server that reads a late write of `checkpoint`.
   delete_superseded_objects(kSnapshotPrefix, [this] {
     delete_superseded_objects(kSlotPrefix, [this] { wait_for_next_round(); });
   });
@@ -252,11 +253,13 @@ std::vector<std::string> Checkpointer::select_superseded_keys(
 void Checkpointer::delete_superseded_objects(std::string_view prefix,
                                              std::function<void()> continuation) {
   effects_.request_effect(ListEffect{std::string(prefix)}, [=, this](const EffectResult& listing) {
-    DeleteEffect deletion;
-    if (listing) deletion.keys = select_superseded_keys(listing->keys);
-    if (deletion.keys.empty() || !has_valid_lease()) return continuation();
     // The next sweep repeats a failed deletion.
-    effects_.request_effect(std::move(deletion), [=](const EffectResult&) { continuation(); });
+    if (!listing || !has_valid_lease()) return wait_for_next_round();
+    DeleteEffect deletion{select_superseded_keys(listing->keys)};
+    if (deletion.keys.empty()) return continuation();
+    effects_.request_effect(std::move(deletion), [=, this](const EffectResult& result) {
+      result ? continuation() : wait_for_next_round();
+    });
   });
 }
 

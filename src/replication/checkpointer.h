@@ -51,6 +51,7 @@ class Checkpointer {
   void write_pointer(const proto::CheckpointPointer& pointer, const EntityTag& entity_tag);
   void schedule_truncation();
   void truncate_log_if_due();
+  /// Ends the round instead of calling `continuation` if one may remain.
   void delete_superseded_objects(std::string_view prefix, std::function<void()> continuation);
   std::vector<std::string> select_superseded_keys(const std::vector<std::string>& keys) const;
 

@@ -32,6 +32,11 @@ struct EffectExecutor {
   }
 
   Task<EffectResult> operator()(const ReadEffect& read) const {
+    if (read.is_probe) {
+      const ByteRange first_byte{.length = 1};
+      CO_RETURN_IF_ERROR(co_await reader.read_range(read.key, first_byte, make_log_options("")));
+      co_return EffectOutput();
+    }
     CO_ASSIGN_OR_RETURN(ObjectContent content,
                         co_await reader.read_object(read.key, make_log_options(read.key)));
     co_return EffectOutput{std::move(content.bytes), std::move(content.entity_tag)};

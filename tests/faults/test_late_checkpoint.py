@@ -1,5 +1,6 @@
 """Scenario 27 with a late write of `checkpoint`, and the commands after a replaced fence."""
 
+import psycopg
 import pytest
 from faults.deployment import KEY_PREFIX
 from faults.fault_steps import (
@@ -8,6 +9,7 @@ from faults.fault_steps import (
     add_request_counter,
     list_slot_keys,
     wait_for_fault,
+    wait_for_idle_log,
 )
 from faults.workload import run_in_background
 from support.backup import Backup, parse_report
@@ -160,3 +162,39 @@ def test_servers_outlast_a_late_checkpoint_of_a_predecessor_without_its_snapshot
     store.remove_fault(refusal)
     wait_until(lambda: read_object(deployment, CHECKPOINT_KEY) != old_pointer)
     insert_payment(deployment, 3)
+
+
+@pytest.mark.parametrize("lease_fault", ["error", "hold_before"])
+def test_latest_read_without_the_lease_takes_no_truncated_slot_for_the_end(
+    start_deployment, lease_fault
+):
+    deployment = start_deployment(
+        *("--retention=0s", "--checkpoint-interval=1", "--max-staleness=0s"),
+        candidates=1,
+        replicas=1,
+    )
+    store, (primary,), (replica,) = deployment.store, deployment.candidates, deployment.replicas
+    create_payments(deployment)
+    wait_for_idle_log(deployment)
+    # The checkpoint is at the end of the log once it has superseded every slot but the fence.
+    wait_until(lambda: len(list_slot_keys(store)) == 1)
+    (snapshot_key,) = deployment.list_keys("snapshots/")
+    old_pointer = read_object(deployment, CHECKPOINT_KEY)
+    with deployment.connect(replica.name) as reader:
+        reader.execute("SET fenceline.read_consistency = 'latest'")
+        assert fetch_amounts(reader) == set()
+        primary.proxy.block_traffic()
+        outage = store.add_fault("error", access_key=replica.name)
+        insert_payment(deployment, 2)
+        wait_until(lambda: len(list_slot_keys(store)) == 1)
+        assert snapshot_key not in deployment.list_keys("snapshots/")
+        store.add_fault("error", method="PUT", key=CHECKPOINT_KEY, access_key=primary.name)
+        write_object(deployment, CHECKPOINT_KEY, old_pointer)
+        lease_outage = store.add_fault(lease_fault, key="*/lease", access_key=replica.name)
+        store.remove_fault(outage)
+        reader.execute("SET fenceline.replay_timeout = '3s'")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            fetch_amounts(reader)
+        store.remove_fault(lease_outage)
+        reader.execute("SET fenceline.replay_timeout = '60s'")
+        assert fetch_amounts(reader) == {2}
