@@ -4,6 +4,8 @@
 
 #include "backup/backup_collection.h"
 #include "backup/retained_roots.h"
+#include "history/history_reader.h"
+#include "maintenance/stored_log.h"
 
 namespace fenceline {
 namespace {
@@ -19,22 +21,37 @@ Task<Status> Backup::run_pass() {
   if (log_ && log_->get_state() != nullptr) status_.lsn = log_->get_state()->lsn;
   if (status) {
     status_.confirmation_time = start_time;
+    status_.is_blocked = false;
+    damage_messages_.clear();
   } else {
     log_.reset();
+    if (!status_.is_blocked && status_.source_lsn > Lsn() && is_object_damage(status.error()))
+      status_.is_blocked = !damage_messages_.insert(status.error().message).second;
   }
   co_return status;
 }
 
-Task<Result<proto::Lease>> Backup::read_source_lease() const {
+Task<Result<proto::Lease>> Backup::read_source_lease() {
   CO_ASSIGN_OR_RETURN(const ObjectContent content,
                       co_await read_if_present(source_, std::string(kLeaseKey)));
   if (content.entity_tag.empty())
     co_return make_error(ErrorCode::kNotFound, "--store holds no database: it lacks `lease`");
-  CO_ASSIGN_OR_RETURN(const auto lease, decode_log_object<proto::Lease>(content.bytes));
-  if (lease.format_version() == kFormatVersion) co_return lease;
-  co_return make_error(ErrorCode::kUnsupportedFormatVersion,
-                       "--store does not have format_version={}; upgrade {} first", kFormatVersion,
-                       lease.format_version() < kFormatVersion ? "the database" : "this program");
+  CO_ASSIGN_OR_RETURN(proto::Lease lease, decode_log_object<proto::Lease>(content.bytes));
+  if (lease.format_version() != kFormatVersion) {
+    co_return make_error(ErrorCode::kUnsupportedFormatVersion,
+                         "--store does not have format_version={}; upgrade {} first",
+                         kFormatVersion,
+                         lease.format_version() < kFormatVersion ? "the database" : "this program");
+  }
+  if (!lease.is_backup()) co_return lease;
+  if (!source_end_ || Clock::now() >= source_listing_time_) {
+    CO_ASSIGN_OR_RETURN(source_end_, co_await find_last_log_end(source_, source_,
+                                                                IncarnationId{lease.incarnation()},
+                                                                source_listing_time_));
+    source_listing_time_ = make_deadline(options_.listing_delay);
+  }
+  lease.set_next_slot(std::max(lease.next_slot(), source_end_->next_slot()));
+  co_return lease;
 }
 
 Task<Status> Backup::copy_present_position() {
@@ -61,6 +78,10 @@ Task<Status> Backup::copy_present_position() {
   if (base != nullptr && !has_completed_fences_)
     CO_RETURN_IF_ERROR(co_await log_->complete_fences(source_));
   has_completed_fences_ = true;
+  if (const Status status = co_await copy_returned_objects(); !status) {
+    returned_objects_.reset_search();
+    co_return status;
+  }
   status_.held_garbage_ordinal = log_->get_state()->garbage.get_end_ordinal();
   if (log_->get_pointer().needs_sweep() && !sweep_time_) sweep_time_ = complete_listing_time_;
   co_return Status();
@@ -110,6 +131,18 @@ Task<Status> Backup::copy_position(FetchedLog source_log) {
     co_return co_await log_->append_slots(std::move(source_log));
   co_return co_await log_->write_checkpoint(source_, std::move(source_log.state),
                                             was_sweep_needed || has_missed_garbage);
+}
+
+Task<Status> Backup::copy_returned_objects() {
+  const LogState& state = *log_.value().get_state();
+  CO_ASSIGN_OR_RETURN(auto objects, co_await returned_objects_.find_objects(state));
+  ObjectCopier copier(source_, target_, nullptr, *state.history.lost_objects, options_.get_executor,
+                      status_.counts);
+  const Status status = co_await copier.copy_trees(std::move(objects));
+  if (status || !is_object_damage(status.error())) co_return status;
+  // The backup is as complete as it was.
+  spdlog::warn("cannot copy an object that the source has got back: {}", status.error().message);
+  co_return Status();
 }
 
 std::optional<TimePoint> Backup::get_sweep_time() const {

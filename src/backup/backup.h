@@ -2,11 +2,12 @@
 
 #include "backup/backup_log.h"
 #include "backup/object_copier.h"
+#include "backup/returned_objects.h"
 
 namespace fenceline {
 
 struct BackupOptions {
-  /// Of the target.
+  /// Of the target, and of a source that is a backup.
   Duration listing_delay = std::chrono::seconds(10);
   /// Each checkpoint overwrites one key, and a reader replays the slots after it one by one.
   SlotIndex checkpoint_interval = 1024;
@@ -21,6 +22,8 @@ struct BackupStatus {
   Lsn source_lsn;
   /// Of this process.
   CopyCounts counts;
+  /// Two passes since the last success have met the same damaged object, so no copy is progress.
+  bool is_blocked = false;
   /// The backup has each commit that was acknowledged before this time.
   std::optional<TimePoint> confirmation_time;
   /// The garbage batches from this one on can have objects that the backup still has to read.
@@ -37,7 +40,8 @@ struct BackupStatus {
 /// so `checkpoint` records with that position that the target needs a sweep. See models/backup.pml.
 class Backup {
  public:
-  Backup(ObjectReader& source, ObjectStore& target, BackupOptions options)
+  /// Only reads and lists `source`.
+  Backup(ObjectStore& source, ObjectStore& target, BackupOptions options)
       : source_(source), target_(target), options_(std::move(options)) {}
 
   /// Advances the target to the source's present position. Errors: kObjectNotInPrerequisiteState
@@ -51,17 +55,25 @@ class Backup {
   const BackupStatus& get_status() const { return status_; }
 
  private:
-  Task<Result<proto::Lease>> read_source_lease() const;
+  /// For a source that is a backup, `next_slot` is that of its last listed `proto::LogEnd`.
+  Task<Result<proto::Lease>> read_source_lease();
   Task<Status> copy_present_position();
   Task<Status> copy_position(FetchedLog source_log);
+  Task<Status> copy_returned_objects();
 
-  ObjectReader& source_;
+  ObjectStore& source_;
   ObjectStore& target_;
   const BackupOptions options_;
   /// Absent after an error, which leaves the outcome of a write unknown.
   std::optional<BackupLog> log_;
   bool has_completed_fences_ = false;
+  /// Of a source that is a backup, and when to list it again.
+  std::optional<proto::LogEnd> source_end_;
+  TimePoint source_listing_time_ = make_deadline(options_.listing_delay);
+  ReturnedObjects returned_objects_{source_, target_};
   BackupStatus status_;
+  /// The messages about damage since the last success, until `status_.is_blocked`.
+  std::set<std::string> damage_messages_;
   /// From this time on, listings show all garbage that the target has missed.
   TimePoint complete_listing_time_;
   std::optional<TimePoint> sweep_time_;

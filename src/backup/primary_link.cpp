@@ -68,7 +68,7 @@ Task<> PrimaryLink::send_reports() {
   for (std::uint64_t last_count = 0;; co_await sleep_for(kReportInterval)) {
     const TimePoint now = Clock::now();
     const std::uint64_t count = status.counts.object_count;
-    if (std::exchange(last_count, count) != count) progress_time = now;
+    if (std::exchange(last_count, count) != count && !status.is_blocked) progress_time = now;
     if (!has_primary()) {
       StoreQuota quota;
       quota.paced_rates[kPacedCollection] = kUngrantedShare * request_limit_;

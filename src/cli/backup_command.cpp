@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 constexpr Duration kPassInterval = 250ms;
 constexpr Duration kMaxRetryDelay = 5s;
 constexpr Duration kProgressInterval = 2s;
-/// Without --follow, the command fails after this many passes in a row that copy nothing.
+/// Without --follow, the command fails after this many passes in a row without progress.
 constexpr int kMaxFailureCount = 4;
 constexpr std::size_t kTransferThreadCount = 8;
 
@@ -101,7 +101,8 @@ Task<Status> run_passes(Backup& backup, PrimaryLink& link, bool follows) {
   for (int failure_count = 0;;) {
     const std::uint64_t object_count = status.counts.object_count;
     const Status result = co_await backup.run_pass();
-    failure_count = result || status.counts.object_count > object_count ? 0 : failure_count + 1;
+    const bool has_progress = status.counts.object_count > object_count && !status.is_blocked;
+    failure_count = result || has_progress ? 0 : failure_count + 1;
     if (result) {
       co_await sweep_when_due(backup, !follows);
       if (!follows) break;

@@ -73,24 +73,24 @@ class LogAudit : public std::enable_shared_from_this<LogAudit> {
     const ListEffect list{std::string(kLogEndPrefix),
                           format_log_end_key(end_slot_, Epoch{UINT32_MAX})};
     send_request(list, [this](const EffectResult& listing) {
-      return listing.transform([this](const EffectOutput& output) {
-        const auto keys = output.keys | std::views::reverse;
-        const auto last_key = std::ranges::find_if(
-            keys, [](const std::string& key) { return parse_log_end_key(key).has_value(); });
-        if (last_key != keys.end()) read_log_end(*last_key);
-      });
+      return listing.transform(
+          [this](const EffectOutput& output) { read_last_log_end(output.keys); });
     });
   }
 
-  void read_log_end(const std::string& key) {
-    send_request(ReadEffect{key}, [this, key](const EffectResult& result) -> Status {
-      if (is_absent(result)) return {};
-      RETURN_IF_ERROR(result);
-      // The key is evidence even if its content is damaged.
-      const auto log_end = decode_log_object<proto::LogEnd>(result->bytes);
-      if (!log_end || log_end->incarnation() == log_.get_state().incarnation.value)
+  void read_last_log_end(std::vector<std::string> keys) {
+    while (!keys.empty() && !parse_log_end_key(keys.back())) keys.pop_back();
+    if (keys.empty()) return;
+    const std::string key = keys.back();
+    keys.pop_back();
+    send_request(ReadEffect{key}, [this, key, keys](const EffectResult& result) -> Status {
+      if (!result && !is_absent(result)) return std::unexpected(result.error());
+      if (!result || is_foreign_log_end(result->bytes, log_.get_state().incarnation)) {
+        read_last_log_end(keys);
+      } else {
         log_.require_slots(parse_log_end_key(key).value().next_slot(),
                            fmt::format("{} exists", key));
+      }
       return {};
     });
   }
@@ -176,6 +176,11 @@ void start_lookahead(Effects& effects, LogReader& log, LogReader::Callback callb
 }
 
 }  // namespace
+
+bool is_foreign_log_end(const SharedBytes& bytes, IncarnationId incarnation) {
+  const auto log_end = decode_log_object<proto::LogEnd>(bytes);
+  return log_end && IncarnationId{log_end->incarnation()} != incarnation;
+}
 
 void read_with_lookahead(Effects& effects, LogReader& log, const LogReader::Callback& callback) {
   // The state is usually at the end already, so both run concurrently.

@@ -7,6 +7,10 @@
 /// Deterministic; they perform no I/O.
 namespace fenceline {
 
+/// Whether `bytes` are a `proto::LogEnd` of another incarnation. The key of a damaged one is still
+/// evidence.
+bool is_foreign_log_end(const SharedBytes& bytes, IncarnationId incarnation);
+
 /// Like `LogReader::read_to_end`, and also reads the next few slots after the end, by exact key.
 void read_with_lookahead(Effects& effects, LogReader& log, const LogReader::Callback& callback);
 

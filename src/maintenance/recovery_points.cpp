@@ -210,7 +210,9 @@ class RecoverySearch {
     const bool is_backup = objects_.lease.message && objects_.lease.message->is_backup();
     if (is_backup) {
       CO_ASSIGN_OR_RETURN(
-          log_end_, co_await find_last_log_end(lister_, start_time_ + options_.listing_delay));
+          log_end_, co_await find_last_log_end(reader_, lister_,
+                                               IncarnationId{objects_.lease.message->incarnation()},
+                                               start_time_ + options_.listing_delay));
     }
     // The unpublished slots of a backup can follow the fence of an interrupted promotion. The
     // audit then stops before it reads `lease`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "log/database_identity.h"
 #include "log/log_audit.h"
@@ -92,12 +93,19 @@ Task<Result<std::vector<ListedObject>>> list_after_delay(ObjectWriter& lister, s
   co_return co_await lister.list_objects(std::move(prefix), "", options);
 }
 
-Task<Result<proto::LogEnd>> find_last_log_end(ObjectWriter& lister, TimePoint listing_time) {
+Task<Result<proto::LogEnd>> find_last_log_end(ObjectReader& reader, ObjectWriter& lister,
+                                              IncarnationId incarnation, TimePoint listing_time) {
   CO_ASSIGN_OR_RETURN(const auto listing,
                       co_await list_after_delay(lister, std::string(kLogEndPrefix), listing_time));
   proto::LogEnd last;
-  for (const ListedObject& listed : listing) {
+  for (const ListedObject& listed : listing | std::views::reverse) {
     const proto::LogEnd log_end = parse_log_end_key(listed.key).value_or(last);
+    if (log_end.next_slot() <= last.next_slot() && log_end.epoch() <= last.epoch()) continue;
+    const RequestOptions options{RequestClass::kLog, make_deadline(kRequestTimeout)};
+    const auto content = co_await reader.read_object(listed.key, options);
+    if (!content && content.error().code == ErrorCode::kNotFound) continue;
+    CO_RETURN_IF_ERROR(content);
+    if (is_foreign_log_end(content->bytes, incarnation)) continue;
     last.set_next_slot(std::max(last.next_slot(), log_end.next_slot()));
     last.set_epoch(std::max(last.epoch(), log_end.epoch()));
   }
@@ -128,7 +136,9 @@ Task<Result<AuditedLog>> confirm_log_end(ObjectReader& reader, ObjectWriter& lis
     co_await sleep_for(kLeasePollInterval);
   } while (Clock::now() < deadline);
   if (is_backup(log)) {
-    CO_ASSIGN_OR_RETURN(const proto::LogEnd log_end, co_await find_last_log_end(lister, deadline));
+    CO_ASSIGN_OR_RETURN(
+        const proto::LogEnd log_end,
+        co_await find_last_log_end(reader, lister, log.state.incarnation, deadline));
     if (log_end.next_slot() <= log.state.next_slot) co_return log;
   }
   co_return co_await audit_stored_log(reader, &lister, log.state.incarnation);

@@ -56,8 +56,10 @@ Task<Result<std::vector<ListedObject>>> list_after_delay(ObjectWriter& lister, s
                                                          TimePoint listing_time);
 
 /// Waits until `listing_time`, and returns the highest slot and the highest epoch among the
-/// `proto::LogEnd` objects of a backup. Both are 0 if it has none, as after release 3.
-Task<Result<proto::LogEnd>> find_last_log_end(ObjectWriter& lister, TimePoint listing_time);
+/// `proto::LogEnd` objects of a backup of `incarnation`. Both are 0 if it has none, as after
+/// release 3.
+Task<Result<proto::LogEnd>> find_last_log_end(ObjectReader& reader, ObjectWriter& lister,
+                                              IncarnationId incarnation, TimePoint listing_time);
 
 /// The listings of the audit `log` can have omitted slots after a gap. Repeats that audit after
 /// `listing_delay`, unless a primary writes the lease, or the lease exists and the end of `log` is

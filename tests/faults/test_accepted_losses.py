@@ -3,7 +3,15 @@
 import re
 
 import pytest
-from support.backup import Backup, commit_script, copy_objects, omit_key, parse_report, read_objects
+from support.backup import (
+    Backup,
+    commit_script,
+    copy_objects,
+    omit_key,
+    parse_report,
+    read_objects,
+    write_objects,
+)
 from support.statements import expect_error
 from support.waiting import wait_until
 
@@ -102,6 +110,25 @@ def test_recovered_database_is_verified_and_backed_up_at_once(start_cluster, suf
     backup = back_up(cluster, database)
     assert parse_report(backup.run_offline_command("verify"))["lsn"] == lsn
     assert parse_report(backup.run_offline_command("reincarnate"))["lsn"] == lsn
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".manifest"])
+def test_object_that_returns_to_the_source_reaches_the_backup(start_cluster, suffix):
+    cluster = start_cluster(HISTORY, replicas=0)
+    with cluster.connect() as writer:
+        writer.execute(
+            "CREATE TABLE lines AS SELECT n, md5(n::text) FROM generate_series(1, 100000) n"
+        )
+    objects = copy_database(cluster)
+    lost_key = max(key for key in objects if key.endswith(suffix))
+    database = copy_objects(cluster, "copy", objects | {lost_key: b"damaged"})
+    accept_newest_point(database)
+    backup = back_up(cluster, database)
+    parse_report(backup.run_backup())
+    assert backup.list_keys(lost_key) == []
+    write_objects(database, {lost_key: objects[lost_key]})
+    parse_report(backup.run_backup())
+    parse_report(backup.run_offline_command("verify"))
 
 
 @pytest.mark.uninstrumented("merges the indexes of 120,000 rows")
