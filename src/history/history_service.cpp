@@ -5,6 +5,7 @@
 #include "common/assertion.h"
 #include "common/interruptible_wait.h"
 #include "common/memory_budget.h"
+#include "common/server_time.h"
 #include "history/history_keeper.h"
 #include "history/history_reader.h"
 
@@ -58,13 +59,29 @@ std::unexpected<Error> make_range_error(const HistoryReader& reader, HistoryPosi
   const std::string times = state.horizon_time == absl::UnixEpoch()
                                 ? ""
                                 : fmt::format(", or {} to {}", format_time(state.horizon_time),
-                                              format_time(read_wall_clock()));
+                                              format_time(get_server_time()));
   return make_error(ErrorCode::kInvalidParameterValue,
                     "{} {}; the available history is lsn={} to lsn={}{}",
                     lsn != nullptr ? fmt::format("lsn={}", *lsn)
                                    : "time " + format_time(std::get<absl::Time>(position)),
                     is_future ? "is in the future" : "is before the retained history",
                     std::min(std::max(state.horizon_lsn, Lsn{1}), last_lsn), last_lsn, times);
+}
+
+/// Like `HistoryReader::find_position`. Of the ambiguous times, only a commit's own is accepted.
+Task<Result<std::optional<Lsn>>> find_certain_position(const HistoryReader& reader,
+                                                       absl::Time time) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, co_await reader.find_position(time));
+  const std::optional<TimeRange> range = reader.get_state().find_ambiguous_range(time);
+  if (!lsn || !range) co_return lsn;
+  CO_ASSIGN_OR_RETURN(const std::optional<Lsn> earlier_lsn,
+                      co_await reader.find_position(time - absl::Microseconds(1)));
+  if (earlier_lsn != lsn) co_return lsn;
+  co_return make_error(ErrorCode::kInvalidParameterValue,
+                       "time {} is ambiguous, because the clock of the primary moved back from {} "
+                       "to {}; give the `lsn` or the `committed_at` of a row of fenceline.history",
+                       format_time(time), format_time(range->end_time),
+                       format_time(range->start_time));
 }
 
 }  // namespace
@@ -74,15 +91,13 @@ struct HistoryService::UsedSnapshot {
   MemoryReservation memory{"the tables of an AS OF position"};
 };
 
-absl::Time read_wall_clock() { return absl::FromChrono(std::chrono::system_clock::now()); }
-
 HistoryService::HistoryService(Catalog& catalog, ReplicationStatus& replication,
                                HistoryKeeper* keeper, Executor executor)
     : catalog_(catalog),
       replication_(replication),
       keeper_(keeper),
       executor_(std::move(executor)),
-      start_time_(read_wall_clock()) {
+      start_time_(get_server_time()) {
   if (keeper != nullptr) spawn_task(executor_, run_keeper(*keeper));
 }
 
@@ -122,7 +137,7 @@ bool HistoryService::has_replayed(absl::Time time) const {
 }
 
 Task<Status> HistoryService::wait_for_pending_commits(absl::Time time, Deadline deadline) {
-  if (time > read_wall_clock() - kPresentDuration) co_return Status();
+  if (time > get_server_time() - kPresentDuration) co_return Status();
   const auto may_precede = [&](const PendingChange& change) {
     return change.time <= absl::ToUnixMicros(time);
   };
@@ -159,7 +174,7 @@ Task<Result<std::shared_ptr<const CatalogSnapshot>>> HistoryService::resolve_pos
     HistoryPosition position, Deadline replay_deadline, std::shared_ptr<MemoryAccount> account) {
   const auto* time = std::get_if<absl::Time>(&position);
   // now() comes from an interpolated clock, which can be slightly ahead.
-  const bool follows_clock = time != nullptr && *time > read_wall_clock() + absl::Milliseconds(1);
+  const bool follows_clock = time != nullptr && *time > get_server_time() + absl::Milliseconds(1);
   CO_RETURN_IF_ERROR(co_await wait_for_replay(position, replay_deadline));
   std::shared_ptr<const Lsn> pin = catalog_.pin_history();
   const HistoryReader reader = make_cached_history_reader(catalog_, nullptr);
@@ -169,7 +184,7 @@ Task<Result<std::shared_ptr<const CatalogSnapshot>>> HistoryService::resolve_pos
     co_return make_range_error(reader, position, true);
   std::optional<Lsn> lsn;
   if (time != nullptr) {
-    CO_ASSIGN_OR_RETURN(lsn, co_await reader.find_position(*time));
+    CO_ASSIGN_OR_RETURN(lsn, co_await find_certain_position(reader, *time));
     // After an upgrade from release 2, no commit has a time until the next one.
     if (reader.get_state().horizon_time == absl::UnixEpoch() && *time >= start_time_)
       lsn = reader.get_snapshot().get_lsn();

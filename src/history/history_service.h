@@ -75,6 +75,4 @@ class HistoryService {
   std::map<Lsn, std::weak_ptr<const UsedSnapshot>> used_snapshots_;
 };
 
-absl::Time read_wall_clock();
-
 }  // namespace fenceline

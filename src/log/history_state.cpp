@@ -118,6 +118,27 @@ std::optional<absl::Time> HistoryState::find_last_commit_time(Lsn lsn) const {
   return time == absl::UnixEpoch() ? std::nullopt : std::optional(time);
 }
 
+std::optional<TimeRange> HistoryState::find_ambiguous_range(absl::Time time) const {
+  for (const TimeRange& range : ambiguous_times) {
+    if (range.start_time <= time && time < range.end_time) return range;
+  }
+  return std::nullopt;
+}
+
+void HistoryState::update_ambiguous_times(const proto::LogRecord& record) {
+  std::erase_if(ambiguous_times,
+                [&](const TimeRange& range) { return range.end_time <= horizon_time; });
+  if (record.clock_time() == 0) return;
+  TimeRange range{absl::FromUnixMicros(record.clock_time()), absl::FromUnixMicros(record.time())};
+  while (!ambiguous_times.empty() && ambiguous_times.back().end_time >= range.start_time &&
+         ambiguous_times.back().start_time <= range.end_time) {
+    range = {std::min(range.start_time, ambiguous_times.back().start_time),
+             std::max(range.end_time, ambiguous_times.back().end_time)};
+    ambiguous_times.pop_back();
+  }
+  ambiguous_times.push_back(range);
+}
+
 void HistoryState::append_commit(proto::HistoryCommit commit) {
   if (horizon_time == absl::UnixEpoch()) horizon_time = absl::FromUnixMicros(commit.time() - 1);
   if (has_restore(commit.description()))

@@ -32,6 +32,12 @@ struct TableLink {
   friend bool operator==(const TableLink&, const TableLink&) = default;
 };
 
+/// See `proto::TimeRange`.
+struct TimeRange {
+  absl::Time start_time;
+  absl::Time end_time;
+};
+
 /// Never 0.
 std::uint64_t compute_name_hash(std::string_view schema, std::string_view name);
 
@@ -55,6 +61,8 @@ struct HistoryState {
   Lsn get_purge_lsn(TableId table) const;
   /// `lsn` is that of the last commit. Returns nothing if no commit has recorded its time.
   std::optional<absl::Time> find_last_commit_time(Lsn lsn) const;
+  /// Returns the element of `ambiguous_times` that has `time`.
+  std::optional<TimeRange> find_ambiguous_range(absl::Time time) const;
 
   /// Errors: kSerializationFailure if the commit restores a version that is no longer readable.
   [[nodiscard]] Status check_commit(const proto::CommitDescription& description) const;
@@ -64,6 +72,8 @@ struct HistoryState {
   void append_commit(proto::HistoryCommit commit);
   /// For a commit whose unlinked objects are garbage at once.
   void skip_commit(Lsn lsn, const proto::LogRecord& record);
+  /// For each commit, after one of the above.
+  void update_ambiguous_times(const proto::LogRecord& record);
   void apply_update(const proto::HistoryUpdate& update);
 
   std::string encode_state() const;
@@ -74,6 +84,8 @@ struct HistoryState {
   Lsn horizon_lsn;
   /// A time at which `horizon_lsn` was current. The Unix epoch if no commit has recorded its time.
   absl::Time horizon_time;
+  /// The times that the primary's clock has shown twice, with a commit after the second reading.
+  std::vector<TimeRange> ambiguous_times;
   Lsn released_lsn;
   /// Never null.
   std::shared_ptr<const proto::HistoryIndex> index;

@@ -103,7 +103,8 @@ class Attempt final : public TransferObserver {
     response_body.shrink_to_fit();
     exchange_->result.set(HttpResponse{
         status, SharedBytes(std::move(response_body)), get_header(handle, "ETag"),
-        get_header(handle, "x-amz-version-id"), get_header(handle, "x-amz-bucket-region")});
+        get_header(handle, "x-amz-version-id"), get_header(handle, "x-amz-bucket-region"),
+        get_header(handle, "Date"), exchange_->attempt_count > 1});
   }
 
  private:

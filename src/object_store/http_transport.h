@@ -35,6 +35,10 @@ struct HttpResponse {
   std::string version_id;
   /// Empty unless the store names it.
   std::string bucket_region;
+  /// The Date header, or empty.
+  std::string date;
+  /// Another attempt of the request may still take effect.
+  bool has_unanswered_attempt = false;
 };
 
 inline bool is_throttling_status(long status) { return status == 429 || status == 503; }

@@ -38,6 +38,7 @@ class RetryingTransport final : public HttpTransport {
 
   Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
     std::optional<HttpRequest> retry;
+    bool has_unanswered_attempt = false;
     TimePoint warning_time = request.options.request_class == RequestClass::kCollection
                                  ? make_deadline(kBackgroundWarningDelay)
                                  : TimePoint::max();
@@ -60,7 +61,9 @@ class RetryingTransport final : public HttpTransport {
       const Duration shared = shared_backoff_;
       shared_backoff_ = has_failed ? std::min(shared + kMinBackoff, kMaxBackoff) : shared * 7 / 8;
       if (failure && is_refusal(*failure)) failure_count_.Increment();
+      if (response) response->has_unanswered_attempt |= has_unanswered_attempt;
       if (!has_failed) co_return response;
+      has_unanswered_attempt = !response || !is_throttled || response->has_unanswered_attempt;
       // Failed reads must not delay a commit or the lease.
       const bool is_reserved = request.options.request_class <= RequestClass::kUpload;
       const Duration delay = draw_jitter(is_reserved ? backoff : std::max(backoff, shared));

@@ -43,11 +43,13 @@ RequestOptions renew_deadline(RequestOptions options, TimePoint start_time) {
 class S3Store final : public ObjectStore {
  public:
   S3Store(std::unique_ptr<HttpTransport> transport, std::string bucket_url, std::string prefix,
-          std::vector<std::string> encryption_headers)
+          std::vector<std::string> encryption_headers, const S3Options& options)
       : transport_(std::move(transport)),
         bucket_url_(std::move(bucket_url)),
         prefix_(std::move(prefix)),
-        encryption_headers_(std::move(encryption_headers)) {}
+        encryption_headers_(std::move(encryption_headers)),
+        clock_(options.clock),
+        unanswered_uploads_(options.unanswered_uploads) {}
 
   Task<Result<ObjectContent>> read_object(std::string key, RequestOptions options) override {
     const HttpRequest request{.method = "GET", .url = get_url(key), .options = options};
@@ -92,7 +94,12 @@ class S3Store final : public ObjectStore {
     }
     request.is_idempotent = request.headers.empty();
     std::ranges::copy(encryption_headers_, std::back_inserter(request.headers));
-    CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(request, key));
+    Result<HttpResponse> result = co_await send_request(request, key);
+    if (unanswered_uploads_ && options.request_class == RequestClass::kUpload &&
+        (!result || result->has_unanswered_attempt)) {
+      unanswered_uploads_->add_key(key, Clock::now());
+    }
+    CO_ASSIGN_OR_RETURN(HttpResponse response, std::move(result));
     // An object has the version "null" while versioning is suspended.
     if (!response.version_id.empty() && response.version_id != "null" &&
         !has_reported_versioning_.exchange(true)) {
@@ -106,6 +113,7 @@ class S3Store final : public ObjectStore {
   Task<Result<std::vector<std::string>>> delete_objects(std::vector<std::string> keys,
                                                         RequestOptions options) override {
     const TimePoint start_time = Clock::now();
+    if (unanswered_uploads_) unanswered_uploads_->record_deletion(keys, start_time);
     std::vector<std::string> failed_keys;
     std::size_t denied_count = 0;
     for (const auto batch : keys | std::views::chunk(kMaxKeysPerDelete)) {
@@ -230,12 +238,16 @@ class S3Store final : public ObjectStore {
 
   /// Returns only a successful response.
   Task<Result<HttpResponse>> send_request(const HttpRequest& request, std::string_view key) {
+    const TimePoint send_time = Clock::now();
     Result<HttpResponse> response = co_await transport_->send_request(request);
     if (!response) {
       co_return make_error(response.error().code, "store request {} {} failed: {}", request.method,
                            key, response.error().message);
     }
     const std::optional<StoreFailure> failure = find_failure(request, *response);
+    // A proxy can be the origin of a failure, and of its date.
+    if (clock_ && !failure && request.options.request_class == RequestClass::kLog)
+      clock_->record_date(response->date, send_time, Clock::now());
     if (!failure) co_return response;
     Error error{failure->code, fmt::format("store request {} {} failed: {}", request.method, key,
                                            failure->description)};
@@ -255,6 +267,8 @@ class S3Store final : public ObjectStore {
   std::string bucket_url_;
   std::string prefix_;
   std::vector<std::string> encryption_headers_;
+  std::shared_ptr<StoreClock> clock_;
+  std::shared_ptr<UnansweredUploads> unanswered_uploads_;
   std::atomic<bool> has_reported_versioning_ = false;
   std::atomic<TimePoint> next_warning_time_;
 };
@@ -294,7 +308,8 @@ Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
   transport = create_upload_queue(create_retrying_transport(std::move(transport)),
                                   get_file_descriptor_limit());
   return std::make_unique<S3Store>(std::move(transport), std::move(route.bucket_url),
-                                   std::move(location.prefix), std::move(encryption_headers));
+                                   std::move(location.prefix), std::move(encryption_headers),
+                                   options);
 }
 
 }  // namespace fenceline

@@ -5,6 +5,8 @@
 
 #include "object_store/hedging_transport.h"
 #include "object_store/object_store.h"
+#include "object_store/store_clock.h"
+#include "object_store/unanswered_uploads.h"
 
 namespace fenceline {
 
@@ -26,6 +28,10 @@ struct S3Options {
   bool uses_fips = false;
   bool uses_dual_stack = false;
   ProxySettings proxies;
+  /// Optional. Receives the dates of the responses of `RequestClass::kLog`.
+  std::shared_ptr<StoreClock> clock;
+  /// Optional. Receives the writes of `RequestClass::kUpload` and the deletions.
+  std::shared_ptr<UnansweredUploads> unanswered_uploads;
 };
 
 class ObjectStore : public ObjectReader, public ObjectWriter {};

@@ -56,22 +56,15 @@ Status check_history(const HistoryState& history, const CommitProposal& proposal
       parse_proposed_message<proto::CommitDescription>(proposal.description));
 }
 
-/// AS OF a commit's time must not select a later commit, also if this clock is behind the one that
-/// dated the last. One that was far ahead must not date all commits until the time that it showed.
-absl::Time get_next_commit_time(absl::Time last_time, absl::Time wall_time) {
-  constexpr absl::Duration kMaxClockSkew = absl::Hours(1);
-  if (last_time > wall_time + kMaxClockSkew) return wall_time;
-  return std::max(wall_time, last_time + absl::Microseconds(1));
-}
-
-void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal, absl::Time time,
+void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal, CommitTime time,
                        bool enters_history) {
   proto::LogRecord& record = add_record(slot, proto::LogRecord::COMMIT, proposal);
   if (is_history_update(proposal)) {
     record.set_type(proto::LogRecord::HISTORY);
     record.set_history_update(proposal.history_update);
   } else {
-    record.set_time(absl::ToUnixMicros(time));
+    record.set_time(absl::ToUnixMicros(time.time));
+    if (time.clock_time) record.set_clock_time(absl::ToUnixMicros(*time.clock_time));
     if (enters_history) {
       record.set_description(proposal.description);
     } else {
@@ -253,9 +246,9 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
                .first->second == change.base_version;
   };
   Lsn lsn = log_.get_state().lsn;
-  const absl::Time wall_time = effects_.get_wall_time();
-  absl::Time commit_time =
-      log_.get_state().history.find_last_commit_time(lsn).value_or(absl::UnixEpoch());
+  CommitClock& clock = lease_.get_clock();
+  CommitTime commit_time{
+      log_.get_state().history.find_last_commit_time(lsn).value_or(absl::UnixEpoch())};
   // A slot has one record that depends on the history, which the applied state can thus validate.
   bool has_history_dependent = false;
   bool has_restore_record = false;
@@ -278,7 +271,7 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
       if (is_update) continue;
       if (pending.phase == Phase::kQueued)
         add_record(slot, proto::LogRecord::INTENT, proposal)
-            .set_time(absl::ToUnixMicros(wall_time));
+            .set_time(absl::ToUnixMicros(clock.read_time()));
       pending.phase = Phase::kIntentSent;
       for (const TableChange& change : proposal.changes) blocked_tables.insert(change.id);
       continue;
@@ -301,7 +294,7 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
       has_history_dependent = true;
       has_restore_record = !is_update;
     }
-    if (!is_update) commit_time = get_next_commit_time(commit_time, wall_time);
+    if (!is_update) commit_time = clock.get_next_commit_time(commit_time.time);
     add_commit_record(slot, proposal, commit_time, !skips_history || has_restore_record);
     FENCELINE_ASSERT(proposal.on_decision != nullptr);
     open_transactions_.erase(proposal.sequence);

@@ -58,6 +58,11 @@ bool GarbageCollector::is_collectable(const proto::GarbageBatch& batch, Duration
   }
   // An upload that timed out has the retention period to land, and must then appear in listings.
   if (batch.abandoned_epoch() != 0) return age >= options_.retention + options_.listing_delay;
+  // The uploads of a crashed primary can have the purged values, so their sweep comes first.
+  if (batch.purge_number() > 0 && !epoch_sweeps_.empty() &&
+      waited_time_ < options_.retention + options_.listing_delay) {
+    return false;
+  }
   const bool is_pinned = oldest_pinned_lsn_.value < batch.lsn() && may_extend_retention();
   return age >= options_.retention + (is_pinned ? options_.max_retention_extension : Duration());
 }

@@ -291,6 +291,7 @@ void LeaseKeeper::acquire_lease(SlotIndex final_next_slot) {
   final_next_slot_ = final_next_slot;
   checkpoint_ = stored_lease_.checkpoint();
   backup_time_ = stored_lease_.backup_time();
+  clock_.continue_from(stored_lease_);
   own_lease_.set_epoch(
       std::max(Epoch{stored_lease_.epoch()}, log_.get_state().get_epoch()).get_next().value);
   own_lease_.clear_is_log_final();
@@ -312,6 +313,7 @@ void LeaseKeeper::write_lease() {
   own_lease_.clear_checkpoint();
   if (checkpoint_.next_slot() > 0) *own_lease_.mutable_checkpoint() = checkpoint_;
   own_lease_.set_backup_time(backup_time_);
+  clock_.record_in(own_lease_);
   const WriteEffect write{std::string(kLeaseKey), encode_log_object(own_lease_),
                           make_swap_condition(*entity_tag_)};
   const TimePoint send_time = effects_.get_time();

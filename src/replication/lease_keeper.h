@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "log/log_reader.h"
+#include "replication/commit_clock.h"
 #include "replication/protocol_options.h"
 #include "replication/stream_verifier.h"
 
@@ -61,6 +62,8 @@ class LeaseKeeper {
   /// See `proto::Lease::backup_time`. The holder's next renewal stores `time`.
   void record_backup_time(absl::Time time) { backup_time_ = absl::ToUnixMicros(time); }
   std::optional<absl::Time> get_backup_time() const;
+  /// Of this server's last acquisition.
+  CommitClock& get_clock() { return clock_; }
   /// Whether the last applied slot of this server's term is not final.
   bool has_contested_slot() const { return final_next_slot_ < log_.get_state().next_slot; }
   /// Has the slots that are applied now recorded in `lease` as soon as they are final, without
@@ -137,6 +140,7 @@ class LeaseKeeper {
   /// For the next write of the lease.
   proto::CheckpointPointer checkpoint_;
   std::int64_t backup_time_ = 0;
+  CommitClock clock_{effects_};
   std::list<Waiter> waiters_;
   /// The lease that this server wrote or tried to write last.
   proto::Lease own_lease_;

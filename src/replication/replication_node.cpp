@@ -10,6 +10,7 @@
 #include "common/compression.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
+#include "common/server_time.h"
 #include "replication/effect_executor.h"
 #include "replication/quota_messages.h"
 
@@ -101,6 +102,7 @@ void ReplicationNode::start_protocol(IncarnationId incarnation) {
   if (options_.protocol.is_candidate)
     probe_transport_->serve_probes(std::bind_front(&ReplicationNode::answer_probe, this));
   spawn_task(get_executor(), run_ticks());
+  if (services_.unanswered_uploads) spawn_task(get_executor(), repeat_deletions());
 }
 
 void ReplicationNode::post_event(std::function<void()> event) {
@@ -111,10 +113,12 @@ void ReplicationNode::apply_event(const std::function<void()>& event) {
   const auto [now, suspension] = staleness_clock_.start_event();
   queue_.set_time(now);
   queue_.set_wall_time(absl::FromChrono(std::chrono::system_clock::now()));
+  if (services_.store_clock) queue_.set_store_time(services_.store_clock->find_time(now));
   if (suspension && node_) node_->get_staleness_tracker().add_suspension(*suspension);
   event();
   if (const auto& reason = queue_.get_stop_reason()) exit_on_foreign_history(*reason);
   node_->finish_event();
+  publish_server_time(now);
   publish_state();
   for (auto& [id, effect] : queue_.take_effects()) {
     asio::post(get_executor(), [this, id, effect = std::move(effect)] {
@@ -173,6 +177,19 @@ void ReplicationNode::log_failure(const Effect& effect, const Error& error) {
                                       : "write a checkpoint");
 }
 
+void ReplicationNode::publish_server_time(TimePoint event_time) {
+  LeaseKeeper* lease = node_->get_lease();
+  const std::optional<absl::Time> time = lease != nullptr && lease->get_epoch()
+                                             ? lease->get_clock().find_corrected_time()
+                                             : std::nullopt;
+  correct_server_time(time, event_time);
+  if (std::exchange(is_time_corrected_, time.has_value()) || !time) return;
+  spdlog::warn(
+      "the wall clock differs by {:.1f} s from the store's clock and from that of the earlier "
+      "commits, which commits and now() follow instead; synchronize the clocks",
+      absl::ToDoubleSeconds(absl::Now() - *time));
+}
+
 /// Makes the protocol's state visible to other threads.
 void ReplicationNode::publish_state() {
   staleness_clock_.publish_confirmation(node_->get_staleness_tracker());
@@ -225,6 +242,20 @@ Task<> ReplicationNode::run_ticks() {
       backup_time_ = node_->get_term() != nullptr ? publisher_.get_backup_time() : std::nullopt;
     }
     co_await sleep_for(kTickInterval);
+  }
+}
+
+/// Garbage never becomes live again, except in a restore, which a valid lease excludes.
+Task<> ReplicationNode::repeat_deletions() {
+  for (;; co_await sleep_for(kTickInterval)) {
+    if (get_role() != ServerRole::kPrimary) continue;
+    DeleteEffect deletion{services_.unanswered_uploads->take_due_keys(Clock::now())};
+    std::erase_if(deletion.keys, [](const std::string& key) { return !parse_object_key(key); });
+    if (deletion.keys.empty()) continue;
+    const Effect effect = std::move(deletion);
+    const EffectResult result = co_await perform_effect(effect, services_.reader, services_.writer,
+                                                        options_.protocol.lease_period);
+    if (!result) log_failure(effect, result.error());
   }
 }
 

@@ -10,6 +10,7 @@
 #include "common/event.h"
 #include "common/runtime.h"
 #include "object_store/admission_control.h"
+#include "object_store/unanswered_uploads.h"
 #include "replication/commit_log.h"
 #include "replication/probe_transport.h"
 #include "replication/protocol_node.h"
@@ -53,6 +54,9 @@ struct ReplicationServices {
   /// Returns this replica's `FollowerReport::copied_lsn`, and receives the lowest of all.
   std::function<Lsn()> get_copied_lsn;
   std::function<void(Lsn)> on_copied_lsn;
+  /// These may be null.
+  std::shared_ptr<const StoreClock> store_clock;
+  std::shared_ptr<UnansweredUploads> unanswered_uploads;
 };
 
 /// Drives a `ProtocolNode` with the real store, network and clock. It has a thread of its own, so
@@ -121,7 +125,9 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   /// Limits the rate of warnings for each kind of operation.
   void log_failure(const Effect& effect, const Error& error);
   Task<> run_ticks();
+  Task<> repeat_deletions();
   void publish_state();
+  void publish_server_time(TimePoint event_time);
   void log_staleness();
   void record_contact();
   void send_report();
@@ -151,6 +157,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::optional<StreamSubscriber> subscriber_;
   std::optional<ProbeTransport> probe_transport_;
   bool is_logged_as_stale_ = false;
+  bool is_time_corrected_ = false;
   /// By the name of the operation, which is a literal.
   std::map<std::string_view, TimePoint> next_warning_times_;
 

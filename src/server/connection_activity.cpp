@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "common/server_time.h"
 #include "common/utf8.h"
 #include "pgwire/backend_messages.h"
 
@@ -29,7 +30,7 @@ constexpr std::array<TerminationError, 3> kTerminationErrors{
 
 BackendStatus make_initial_status(const ClientSocket& socket, const Session& session) {
   const asio::ip::tcp::endpoint client = socket.get_remote_endpoint();
-  const absl::Time now = absl::Now();
+  const absl::Time now = get_server_time();
   return {.identity = session.get_identity(),
           .client_address = client.address().to_string(),
           .client_port = client.port(),
@@ -90,7 +91,7 @@ void ConnectionActivity::end_request(Duration duration) {
   request_has_commit_ = false;
   thread_.counts.active_time += duration;
   if (std::exchange(status_.state, BackendState::kIdle) == BackendState::kActive)
-    status_.state_change_time = absl::Now();
+    status_.state_change_time = get_server_time();
 }
 
 void ConnectionActivity::keep_query(std::string&& sql) {
@@ -135,7 +136,7 @@ void ConnectionActivity::count_execution(Portal& portal, std::uint64_t row_count
   thread_.counts.returned_row_count += row_count;
   if (!tag.empty() && !tag.starts_with("SELECT"))
     row_count = count_tagged_rows(tag, is_copy_input_, thread_.counts);
-  const std::int64_t nanoseconds = absl::ToInt64Nanoseconds(absl::Now() - step_start_time_);
+  const std::int64_t nanoseconds = absl::ToInt64Nanoseconds(get_server_time() - step_start_time_);
   const double time = static_cast<double>(std::max<std::int64_t>(nanoseconds, 0)) / 1e6;
   const std::uint64_t call_count = std::exchange(portal.is_counted, true) ? 0 : 1;
   thread_.statements.add_counts(status_.identity.login_id.value(), *label_,

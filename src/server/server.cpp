@@ -19,6 +19,7 @@
 #include "common/memory_budget.h"
 #include "common/resident_limit.h"
 #include "common/resource_limits.h"
+#include "common/server_time.h"
 #include "history/history_keeper.h"
 #include "history/history_service.h"
 #include "log/database_identity.h"
@@ -26,6 +27,7 @@
 #include "maintenance/compaction_job.h"
 #include "maintenance/index_job.h"
 #include "maintenance/merged_segment_drop.h"
+#include "maintenance/stored_log.h"
 #include "maintenance/table_job_runner.h"
 #include "object_store/store_checks.h"
 #include "object_store/store_url.h"
@@ -127,6 +129,7 @@ class Server {
     create_services(identity.incarnation);
     RETURN_IF_ERROR(retry_step(
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
+    if (identity.is_backup) RETURN_IF_ERROR(check_backup_end(identity.incarnation));
     if (identity.has_earlier_format) RETURN_IF_ERROR(exclude_earlier_release());
     if (filler_) filler_->start_filling();
     cache_eraser_.emplace(*catalog_, cache_->get_local_reader().get_disk(),
@@ -228,7 +231,10 @@ class Server {
 
   Status open_store() {
     ASSIGN_OR_RETURN(StoreCredentials credentials, load_store_credentials());
-    ASSIGN_OR_RETURN(store_, create_s3_store(options_.store, std::move(credentials), &admission_));
+    S3Options options = options_.store;
+    options.clock = store_clock_;
+    options.unanswered_uploads = unanswered_uploads_;
+    ASSIGN_OR_RETURN(store_, create_s3_store(options, std::move(credentials), &admission_));
     RETURN_IF_ERROR(retry_step("reach the store", [&] { return check_missing_key(*store_); }));
     if (!options_.replication.protocol.is_candidate) return {};
     writer_ = store_.get();
@@ -236,6 +242,15 @@ class Server {
         retry_step("check the store", [&] { return qualify_store(*store_, *writer_); }));
     spawn_task(control_loop_.get_executor(), delete_abandoned_probes(*writer_));
     return {};
+  }
+
+  /// The lease of a backup records no slot, so only a listing shows that one is lost.
+  Status check_backup_end(IncarnationId incarnation) {
+    const Result<AuditedLog> log = run_task(audit_stored_log(*store_, store_.get(), incarnation));
+    if (!log) spdlog::warn("cannot check the end of the backup: {}", log.error().message);
+    if (!log || !log->problem) return {};
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "{}; run `fenceline backup` again to repair the backup", *log->problem);
   }
 
   /// A replica serves an earlier format until a candidate of either release acquires the lease.
@@ -324,6 +339,8 @@ class Server {
     if (warms_cache) table_loader_.emplace(*catalog_, *cache_, control_loop_.get_executor());
     ReplicationServices services{*store_,   writer_,    *network_,  *cache_,
                                  *catalog_, admission_, set_members};
+    services.store_clock = store_clock_;
+    if (writer_ != nullptr) services.unanswered_uploads = unanswered_uploads_;
     if (staged_loader_) {
       services.on_announcement =
           std::bind_front(&StagedLoader::handle_announcement, &*staged_loader_);
@@ -356,7 +373,7 @@ class Server {
           *catalog_, *store_, *writer_, *replication_, *replication_,
           HistoryOptions{.retention = protocol.history_retention,
                          .damage_timeout = std::max<Duration>(protocol.retention, 10s),
-                         .read_wall_clock = read_wall_clock,
+                         .read_wall_clock = get_server_time,
                          .drop_merged_segments = std::bind_front(commit_merged_segment_drop,
                                                                  std::ref(*transactions_))});
     }
@@ -414,6 +431,9 @@ class Server {
   HandshakePool http_handshake_pool_{
       options_.tls_certificate_file.empty() ? 0 : options_.io_thread_count,
       kHttpHandshakeQueueSize};
+  const std::shared_ptr<StoreClock> store_clock_ = std::make_shared<StoreClock>();
+  const std::shared_ptr<UnansweredUploads> unanswered_uploads_ =
+      std::make_shared<UnansweredUploads>();
   std::unique_ptr<ObjectStore> store_;
   /// Null on a replica.
   ObjectWriter* writer_ = nullptr;

@@ -4,7 +4,15 @@ import re
 
 import pytest
 from faults.fault_steps import wait_for_fault
-from support.backup import Backup, commit_script, copy_objects, omit_key, parse_report, read_objects
+from support.backup import (
+    Backup,
+    commit_script,
+    copy_objects,
+    omit_key,
+    parse_report,
+    read_objects,
+    write_objects,
+)
 from support.server import fetch_metrics
 from support.waiting import wait_until
 
@@ -50,6 +58,51 @@ def test_each_lost_slot_is_reported(start_cluster):
     assert backup.list_keys("ends/") == []
 
 
+def test_copy_of_a_backup_with_a_lost_slot_is_refused(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    lsn = run_passes(cluster, backup)
+    objects = read_objects(backup)
+    for index, key in enumerate(backup.list_keys("log/")[1:]):
+        damaged = copy_objects(cluster, f"damaged{index}", omit_key(objects, key))
+        copy = Backup(cluster, f"copy{index}")
+        copy.source_arguments = damaged.store_arguments
+        result = copy.run_backup()
+        assert result.returncode == 1
+        assert f"{key} is missing" in result.stderr
+        assert copy.list_keys("checkpoint") == []
+    parse_report(damaged.run_backup())
+    assert parse_report(copy.run_backup())["lsn"] == lsn
+
+
+def test_replica_refuses_a_backup_with_a_lost_slot(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    run_passes(cluster, backup)
+    lost_key = backup.list_keys("log/")[1]
+    damaged = copy_objects(cluster, "damaged", omit_key(read_objects(backup), lost_key))
+    with damaged.start_server("replica") as server:
+        wait_until(lambda: server.process.poll() or "ready:" in server.read_log(), TIMEOUT_S)
+        assert f"lacks {lost_key}" in server.read_log()
+        assert server.process.poll()
+
+
+def test_recorded_end_of_another_incarnation_is_ignored(start_cluster):
+    cluster, other_cluster = start_cluster(replicas=0), start_cluster(replicas=0)
+    backup, other_backup = Backup(cluster), Backup(other_cluster)
+    lsn = run_passes(cluster, backup)
+    run_passes(other_cluster, other_backup)
+    foreign_end = next(iter(read_objects(other_backup, "ends/").values()))
+    objects = read_objects(backup) | {f"ends/{1000:016x}-{9:08x}": foreign_end}
+    intact, copy = copy_objects(cluster, "intact", objects), Backup(cluster, "copy")
+    copy.source_arguments = intact.store_arguments
+    assert parse_report(copy.run_backup())["lsn"] == lsn
+    lost_key = backup.list_keys("log/")[-1]
+    damaged = copy_objects(cluster, "damaged", omit_key(objects, lost_key))
+    result = damaged.run_offline_command("verify")
+    assert f"lacks {lost_key}" in result.stdout + result.stderr
+
+
 def test_slots_of_a_later_primary_are_not_replayed_on_a_restored_backup(start_cluster):
     cluster = start_cluster(replicas=0, standbys=1)
     backup = Backup(cluster)
@@ -77,6 +130,24 @@ def test_next_run_repairs_each_lost_or_damaged_object_of_the_log(start_cluster):
             copy = copy_objects(cluster, f"{name}{index}", damaged)
             assert parse_report(copy.run_backup())["copied_objects"] == 0, (name, key)
             assert parse_report(copy.run_offline_command("verify"))["lsn"] == lsn, (name, key)
+
+
+def test_new_commits_do_not_prolong_a_run_that_meets_a_damaged_object(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup, source = Backup(cluster), Backup(cluster, "database")
+    with cluster.connect() as writer:
+        writer.execute("CREATE TABLE invoices AS SELECT 1 AS total; CREATE TABLE notes (id int)")
+        (key,) = (
+            key
+            for key, body in read_objects(source, "objects/").items()
+            if key.endswith(".parquet") and b"total" in body
+        )
+        write_objects(source, {key: b"damaged"})
+        # Each pass copies the new objects before it learns of the damage.
+        cluster.store.add_fault("hold_after", method="GET", key=f"database/{key}", delay_ms=200)
+        with backup.start_backup() as process:
+            wait_until(lambda: writer.execute("INSERT INTO notes VALUES (1)") and process.poll())
+    assert key in (cluster.directory / "backup.log").read_text()
 
 
 def test_target_with_objects_of_another_database_is_refused(start_cluster):

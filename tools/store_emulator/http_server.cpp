@@ -1,5 +1,6 @@
 #include "store_emulator/http_server.h"
 
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -67,6 +68,8 @@ Task<> serve_connection(tcp::socket socket, bool is_private, HttpHandler handler
       std::string& body = reply.response.body();
       if (request.method() == http::verb::head) body.clear();
       if (reply.delivery == Delivery::kTruncated) body.resize(body.size() / 2);
+      reply.response.set(http::field::date, absl::FormatTime("%a, %d %b %Y %H:%M:%S GMT",
+                                                             absl::Now(), absl::UTCTimeZone()));
       reply.response.keep_alive(request.keep_alive());
       co_await http::async_write(socket, reply.response);
       if (reply.delivery == Delivery::kTruncated || !request.keep_alive()) break;

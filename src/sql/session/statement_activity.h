@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/time/clock.h>
-
 #include <chrono>
 #include <memory>
 
 #include "common/interruption.h"
+#include "common/server_time.h"
 
 namespace fenceline {
 
@@ -14,7 +13,7 @@ class StatementActivity {
  public:
   /// A zero `timeout` is disabled. A cancel request that arrived in an idle period is discarded.
   void start(std::chrono::milliseconds timeout) {
-    start_time_ = absl::Now();
+    start_time_ = get_server_time();
     const Deadline deadline = timeout.count() == 0 ? kNoDeadline : make_deadline(timeout);
     interruption_->deadline.store(deadline, std::memory_order_relaxed);
     if (!is_active_) interruption_->is_canceled.store(false, std::memory_order_relaxed);

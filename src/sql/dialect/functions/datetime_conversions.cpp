@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "common/server_time.h"
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/dialect/rounding.h"
 #include "sql/dialect/statement_error.h"
@@ -193,7 +194,8 @@ void add_clock_functions(FunctionRegistry& registry) {
   });
   registry.add("statement_timestamp",
                [](ClockSettings settings) { return TimestampTz{settings.statement_time}; });
-  registry.add("clock_timestamp", [] { return TimestampTz{absl::ToUnixMicros(absl::Now())}; });
+  registry.add("clock_timestamp",
+               [] { return TimestampTz{absl::ToUnixMicros(get_server_time())}; });
   registry.kernels.back().stability = Stability::kVolatile;
   registry.add("localtimestamp", get_local_now);
   registry.add("localtime",

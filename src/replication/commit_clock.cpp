@@ -1,0 +1,98 @@
+#include "replication/commit_clock.h"
+
+#include <algorithm>
+
+#include "replication/protocol_options.h"
+
+namespace fenceline {
+namespace {
+
+/// Two clocks agree within this difference. The result of AS OF a more recent time can change too.
+constexpr absl::Duration kTolerance = absl::Seconds(1);
+/// The clocks are read one after another, so preemption can cause a smaller difference.
+constexpr absl::Duration kMinStep = absl::Milliseconds(500);
+/// A clock that was further ahead must not date all commits until the time that it showed.
+constexpr absl::Duration kMaxClockSkew = absl::Hours(1);
+/// A suspension or a jump of the monotonic clock looks like a step of the wall clock until the
+/// store answers again, so `now()` follows each step at first.
+constexpr Duration kCorrectionDelay = std::chrono::seconds(30);
+
+bool agrees_with(const StoreTime& store_time, absl::Time time) {
+  return store_time.earliest - kTolerance <= time && time <= store_time.latest + kTolerance;
+}
+
+}  // namespace
+
+void CommitClock::continue_from(const proto::Lease& lease) {
+  is_store_trusted_ = lease.is_store_clock_trusted();
+  last_reading_.reset();
+  earliest_correction_ = {};
+  served_time_ = absl::FromUnixMicros(lease.served_time());
+  if (lease.served_time() == 0 || lease.is_released()) return;
+  // Its holder has been the primary until the lease expired.
+  const ProtocolOptions holder{.lease_period = std::chrono::milliseconds(lease.period_ms())};
+  served_time_ += absl::FromChrono(holder.get_lease_validity());
+}
+
+void CommitClock::record_in(proto::Lease& lease) {
+  read_time();
+  lease.set_served_time(absl::ToUnixMicros(served_time_));
+  lease.set_is_store_clock_trusted(is_store_trusted_);
+}
+
+absl::Time CommitClock::select_time() {
+  const absl::Time wall_time = effects_.get_wall_time();
+  const std::optional<StoreTime>& store_time = effects_.get_store_time();
+  if (store_time && agrees_with(*store_time, wall_time)) {
+    is_store_trusted_ = true;
+    return wall_time;
+  }
+  if (!is_store_trusted_) return wall_time;
+  if (last_reading_) {
+    const absl::Duration elapsed =
+        absl::FromChrono(effects_.get_time() - last_reading_->monotonic_time);
+    const absl::Time continued_time = last_reading_->time + elapsed;
+    if (absl::AbsDuration(continued_time - wall_time) < kMinStep) {
+      // It is the store's clock that has moved.
+      if (store_time) is_store_trusted_ = false;
+      return wall_time;
+    }
+    if (absl::AbsDuration(last_reading_->wall_time + elapsed - wall_time) >= kMinStep)
+      earliest_correction_ = effects_.get_time() + kCorrectionDelay;
+    if (!store_time || agrees_with(*store_time, continued_time)) return continued_time;
+  }
+  if (!store_time) return wall_time;
+  const absl::Time middle = store_time->earliest + (store_time->latest - store_time->earliest) / 2;
+  return agrees_with(*store_time, served_time_) ? std::max(middle, served_time_) : middle;
+}
+
+absl::Time CommitClock::read_time() {
+  const absl::Time time = select_time();
+  const absl::Time wall_time = effects_.get_wall_time();
+  const bool has_store_time = effects_.get_store_time().has_value();
+  if (has_store_time || last_reading_) last_reading_ = {time, effects_.get_time(), wall_time};
+  // Any other reading can be that of a clock which the store is about to contradict.
+  const bool is_confirmed =
+      has_store_time || !is_store_trusted_ || (last_reading_ && time == wall_time);
+  if (is_confirmed && (time > served_time_ || served_time_ > time + kMaxClockSkew))
+    served_time_ = time;
+  return time;
+}
+
+CommitTime CommitClock::get_next_commit_time(absl::Time last_commit_time) {
+  const absl::Time clock_time = read_time();
+  absl::Time time = clock_time;
+  for (const absl::Time bound : {served_time_, last_commit_time + absl::Microseconds(1)}) {
+    if (bound <= clock_time + kMaxClockSkew) time = std::max(time, bound);
+  }
+  return {time, time > clock_time + kTolerance ? std::optional(clock_time) : std::nullopt};
+}
+
+std::optional<absl::Time> CommitClock::find_corrected_time() {
+  const absl::Time time = read_time();
+  if (time == effects_.get_wall_time() || effects_.get_time() < earliest_correction_)
+    return std::nullopt;
+  return time;
+}
+
+}  // namespace fenceline

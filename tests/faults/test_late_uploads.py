@@ -1,0 +1,67 @@
+"""An upload that no commit references keeps no erased value."""
+
+import pytest
+from faults.deployment import KEY_PREFIX
+from faults.fault_steps import add_commit_fault, wait_for_fault
+from faults.workload import run_in_background
+from support.backup import Backup
+from support.erasure import INDEXED_SECRET, find_stored_secrets
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.emulator
+
+ERASURE_OPTIONS = ("--retention=0s", "--history-retention=168h")
+
+
+def insert_secret(deployment):
+    with deployment.connect() as writer:
+        writer.execute("INSERT INTO customers VALUES (%s)", [INDEXED_SECRET])
+
+
+def create_customers(deployment):
+    deployment.store.set_listing_delay(0)
+    with deployment.connect() as writer:
+        writer.execute("CREATE TABLE customers (email text)")
+
+
+def erase_customers(deployment):
+    with deployment.connect() as writer:
+        writer.execute("TRUNCATE customers")
+        writer.execute("ALTER TABLE customers PURGE HISTORY")
+    primary = deployment.wait_for_primary()
+    wait_until(lambda: primary.get_metric("fenceline_erased_purges"))
+
+
+def find_secrets(deployment):
+    return find_stored_secrets(Backup(deployment, KEY_PREFIX[:-1]))
+
+
+@pytest.mark.parametrize("action", ["late_write", "hold_before"], ids=["retry", "duplicate"])
+def test_upload_that_lands_after_the_deletion_is_deleted_again(start_deployment, action):
+    deployment = start_deployment(*ERASURE_OPTIONS, candidates=1, replicas=0)
+    store = deployment.store
+    create_customers(deployment)
+    fault = store.add_fault(action, method="PUT", key="*.parquet", count=1)
+    insert_secret(deployment)
+    key = store.get_fault(fault)["last_request"].split()[-1]
+    erase_customers(deployment)
+    refusal = store.add_fault("error", method="DELETE")
+    store.remove_fault(fault)
+    wait_until(lambda: store.list_keys(key))
+    store.remove_fault(refusal)
+    wait_until(lambda: not find_secrets(deployment))
+
+
+def test_purge_is_counted_after_the_sweep_of_a_crashed_primary(start_deployment):
+    deployment = start_deployment(*ERASURE_OPTIONS, replicas=0)
+    primary = deployment.candidates[0]
+    create_customers(deployment)
+    refusal = add_commit_fault(deployment.store, "error")
+    insertion = run_in_background(insert_secret, deployment)
+    wait_for_fault(deployment.store, refusal, "matched")
+    primary.kill()
+    assert insertion.exception()
+    assert find_secrets(deployment)
+    deployment.wait_for_primary()
+    erase_customers(deployment)
+    assert not find_secrets(deployment)
