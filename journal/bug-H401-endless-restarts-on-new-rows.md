@@ -9,9 +9,10 @@
 
 **Cause.** Progress relied on the locks of earlier runs, but each run found a row that none of them had seen.
 
-**Fix.** From its fourth run on, a statement first locks the contended partitions against writers, and releases them once it has locked its rows. It waits for that lock for at most the duration of its
-shortest run, and otherwise runs without it, so an unrelated open transaction cannot make it hang. A transaction with earlier row locks begins three runs later, because its wait can close a cycle.
+**Fix.** From its fourth run on, a statement delays the new writers of the contended partitions: see [J102](bug-J102-queue-worker-starves.md).
+
+**Failed attempt.** The first fix locked those partitions, and waited for their open writers for the duration of a run. That caused J102 and J103, and did not end the restarts beside a transaction that stayed open.
 
 **Rejected.** Holding back commits does not help: the blocked writer has the lock of the very row that the run needs.
 
-**Cost.** Writers of the partition wait for one run. Beside a transaction that stays open in that partition, the restarts can still continue until it ends.
+**Cost.** That of J102.

@@ -8,9 +8,8 @@ namespace {
 
 /// After this many restarts, a statement stops relying on chance.
 constexpr std::size_t kMaxPlainRestartCount = 3;
-/// The mode in which `exclude_writers` locks a partition. Nothing else uses it there.
+/// The mode in which `exclude_writers` locks an exclusion target. No other row lock has it.
 constexpr LockMode kExclusionMode = LockMode::kShareRowExclusive;
-constexpr Duration kMinExclusionTimeout = std::chrono::milliseconds(10);
 
 std::unexpected<Error> make_busy_row_error(const OpenTable& table) {
   return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
@@ -37,6 +36,11 @@ LockTarget make_row_change_target(const OpenTable& table, EncodedKey key) {
 /// Stands for all rows of a partition. If it equals that of a key, a statement waits needlessly.
 LockTarget make_partition_change_target(const OpenTable& table, std::size_t index) {
   return make_row_change_target(table, "partition " + make_partition_target(table, index).element);
+}
+
+/// Each transaction awaits this lock before it first writes in `partition`.
+LockTarget make_exclusion_target(const LockTarget& partition) {
+  return {LockKind::kRowChange, partition.name, "exclusion " + partition.element};
 }
 
 /// The write that is recorded for an UPDATE of a key. No row has the empty key.
@@ -86,9 +90,6 @@ bool RowLocker::take_restart() {
   if (!std::exchange(statement_.needs_restart, false)) return false;
   ++statement_.restart_count;
   statement_.has_changed_awaited_row = false;
-  const TimePoint start_time = std::exchange(statement_.run_start_time, Clock::now());
-  statement_.shortest_run_duration =
-      std::min(statement_.shortest_run_duration, statement_.run_start_time - start_time);
   statement_.inherited_lock_count = locks_.get_row_lock_count();
   statement_.requested_locks.clear();
   return true;
@@ -107,26 +108,54 @@ void RowLocker::release_unrequested_locks() {
 }
 
 Task<Status> RowLocker::exclude_writers() {
-  // With the row locks of earlier statements, the wait can make another transaction deadlock.
-  if (statement_.restart_count <
-      kMaxPlainRestartCount * (statement_.initial_lock_count > 0 ? 2 : 1))
-    co_return Status();
-  const Duration timeout = std::max(statement_.shortest_run_duration, kMinExclusionTimeout);
-  for (const LockTarget& partition : statement_.contended_partitions) {
-    Status status = co_await locks_.acquire_lock(partition, kExclusionMode, LockWaitPolicy::kFail);
+  if (statement_.restart_count < kMaxPlainRestartCount) co_return Status();
+  for (const LockTarget& exclusion : statement_.exclusion_targets) {
+    Status status = co_await locks_.acquire_lock(exclusion, kExclusionMode, LockWaitPolicy::kFail);
     if (!status) {
       release_inherited_locks([&](const LockTarget& target, LockMode mode) {
-        return mode != kExclusionMode || target > partition;
+        return mode != kExclusionMode || target > exclusion;
       });
       statement_.found_rows.reset();
-      status = co_await locks_.acquire_lock_within(partition, kExclusionMode, timeout);
+      status = co_await locks_.acquire_lock(exclusion, kExclusionMode);
     }
     statement_.inherited_lock_count = locks_.get_row_lock_count();
-    if (!status && status.error().code == ErrorCode::kQueryCanceled) co_return status;
-    if (!status) break;
+    // After a deadlock, the run takes place without the exclusion.
+    if (!status && status.error().code == ErrorCode::kDeadlockDetected) break;
+    CO_RETURN_IF_ERROR(status);
   }
-  statement_.run_start_time = Clock::now();
   co_return Status();
+}
+
+bool RowLocker::is_excluding_writers() const {
+  return std::ranges::any_of(statement_.exclusion_targets, [&](const LockTarget& exclusion) {
+    return locks_.holds_lock(exclusion, kExclusionMode);
+  });
+}
+
+Task<Status> RowLocker::wait_for_admission(const LockUse& lock) {
+  if (lock.target.kind != LockKind::kPartition) co_return Status();
+  constexpr std::array kWriteModes{LockMode::kRowExclusive, LockMode::kExclusive};
+  const auto is_held = [&](LockMode mode) { return locks_.holds_lock(lock.target, mode); };
+  if (!std::ranges::contains(kWriteModes, lock.mode) || std::ranges::any_of(kWriteModes, is_held))
+    co_return Status();
+  LockUse admission{make_exclusion_target(lock.target), LockMode::kRowExclusive};
+  if (locks_.holds_lock(admission.target, kExclusionMode)) co_return Status();
+  const Status status = co_await wait_for_holders(std::move(admission));
+  // The excluding statement waits for this transaction, which may therefore pass.
+  if (!status && status.error().code == ErrorCode::kDeadlockDetected) co_return Status();
+  co_return status;
+}
+
+Task<Result<bool>> RowLocker::acquire_lock_during_exclusion(const LockUse& lock) {
+  release_inherited_locks([&](const LockTarget& target, LockMode mode) {
+    return mode != kExclusionMode && !statement_.requested_locks.contains({target, mode});
+  });
+  const Status status =
+      co_await locks_.acquire_lock_within(lock.target, lock.mode, statement_.exclusion_timeout);
+  if (status) co_return true;
+  if (status.error().code == ErrorCode::kQueryCanceled) co_return std::unexpected(status.error());
+  statement_.exclusion_timeout *= 2;
+  co_return false;
 }
 
 void RowLocker::admit_writers() {
@@ -165,11 +194,16 @@ std::vector<LockUse> RowLocker::select_new_locks(std::span<const LockUse> locks)
 }
 
 Task<Status> RowLocker::acquire_lock(const LockUse& lock, LockWaitPolicy policy) {
+  if (policy != LockWaitPolicy::kFail) CO_RETURN_IF_ERROR(co_await wait_for_admission(lock));
   if (statement_.inherited_lock_count > statement_.initial_lock_count) {
     statement_.requested_locks.emplace(lock.target, lock.mode);
     const Status status =
         co_await locks_.acquire_lock(lock.target, lock.mode, LockWaitPolicy::kFail);
     if (status || policy != LockWaitPolicy::kWait) co_return status;
+    if (is_excluding_writers()) {
+      CO_ASSIGN_OR_RETURN(const bool is_acquired, co_await acquire_lock_during_exclusion(lock));
+      if (is_acquired) co_return Status();
+    }
     release_unrequested_locks();
   }
   co_return co_await locks_.acquire_lock(lock.target, lock.mode, policy);
@@ -266,7 +300,8 @@ Task<Status> RowLocker::lock_keys(TableId table_id, std::span<const KeyLock> key
 
   const std::unexpected<Error> conflict = report_conflict(table);
   if (policy == LockWaitPolicy::kWait) {
-    for (const LockUse& lock : partition_locks) statement_.contended_partitions.insert(lock.target);
+    for (const LockUse& lock : partition_locks)
+      statement_.exclusion_targets.insert(make_exclusion_target(lock.target));
   }
   // A write of a whole partition or table does not record whether it has changed keys.
   partition_locks.push_back({make_table_target(table), LockMode::kRowShare});

@@ -48,8 +48,9 @@ class RowLocker {
   /// Returns whether the statement must run again, and then begins that run.
   bool take_restart();
   /// Follows `take_restart`, before the run takes its snapshot. Inherited locks do not protect the
-  /// rows that are new to a run. So after several restarts, this tries to exclude the other writers
-  /// of the contended partitions, for at most the duration of a run. Errors: kQueryCanceled.
+  /// rows that are new to a run. So after several restarts, this makes the transactions wait that
+  /// begin to write in the contended partitions. It does not await the open writers: each of them
+  /// can cause only one more restart. Errors: kQueryCanceled; kLockNotAvailable.
   Task<Status> exclude_writers();
   /// Ends that exclusion, once a run has locked its rows.
   void admit_writers();
@@ -104,10 +105,10 @@ class RowLocker {
     bool needs_restart = false;
     std::size_t restart_count = 0;
     bool has_changed_awaited_row = false;
-    TimePoint run_start_time = Clock::now();
-    Duration shortest_run_duration = Duration::max();
-    /// Those in which a run has found a changed key.
-    std::set<LockTarget> contended_partitions;
+    /// How long a wait for a lock prolongs the exclusion. It doubles whenever that was too short.
+    Duration exclusion_timeout = std::chrono::milliseconds(100);
+    /// One for each partition in which a run has found a changed key.
+    std::set<LockTarget> exclusion_targets;
     std::optional<std::vector<RowKey>> found_rows;
   };
 
@@ -115,6 +116,11 @@ class RowLocker {
   enum class UnreadChange : std::uint8_t { kNone, kPossible, kCertain };
 
   Task<Status> acquire_lock(const LockUse& lock, LockWaitPolicy policy);
+  bool is_excluding_writers() const;
+  /// Awaits the exclusions of other statements, if `lock` is the first to write in a partition.
+  Task<Status> wait_for_admission(const LockUse& lock);
+  /// Returns false if the wait has outlasted `exclusion_timeout`, or would deadlock.
+  Task<Result<bool>> acquire_lock_during_exclusion(const LockUse& lock);
   void release_inherited_locks(absl::FunctionRef<bool(const LockTarget&, LockMode)> is_released);
   /// Precedes each wait.
   void release_unrequested_locks();

@@ -20,6 +20,8 @@ LARGE_QUERY = """WITH r AS MATERIALIZED (
         SELECT g, lpad(g::text, 1000) AS text FROM generate_series({first}, 32000) g)
     SELECT count(CASE WHEN g = 1 THEN pg_sleep({sleep_s})::text END) FROM r
     WHERE length(text) > (SELECT min(length(text)) - 1 FROM r)"""
+FIRST_JOB = """SELECT id FROM t, (SELECT {wait}::text AS text) w WHERE text = ''
+    ORDER BY id LIMIT 1 FOR UPDATE OF t"""
 LARGE_ONE = "(SELECT count(DISTINCT md5(g::text)) / 200000 FROM generate_series(1, 200000) g)"
 
 
@@ -271,14 +273,16 @@ def test_skip_locked_gets_a_row_behind_a_moving_head(sessions):
 @pytest.mark.parametrize(
     "sql",
     [
-        """SELECT id FROM t, (SELECT {wait}::text AS text) w WHERE text = ''
-            ORDER BY id LIMIT 1 FOR UPDATE OF t""",
+        FIRST_JOB,
         "UPDATE t SET v = length({wait}::text) WHERE id = (SELECT min(id) FROM t)",
     ],
     ids=["for_update", "update"],
 )
-def test_statement_ends_although_each_run_finds_another_changed_row(sessions, sql):
+@pytest.mark.parametrize("has_open_writer", [False, True])
+def test_statement_ends_although_each_run_finds_another_changed_row(sessions, sql, has_open_writer):
     sessions.monitor.execute("INSERT INTO t SELECT g, 1 FROM generate_series(4, 100) g")
+    if has_open_writer:
+        sessions.connect().execute("BEGIN; DELETE FROM t WHERE id = 100")
     rival = sessions.connect()
     deletions = []
 
@@ -293,6 +297,44 @@ def test_statement_ends_although_each_run_finds_another_changed_row(sessions, sq
     future.result()
     # The transaction is still open, but keeps only the locks of its rows.
     assert (run_count, deletions[0].result().rowcount) == (4, 1)
+
+
+def test_new_worker_does_not_overtake_a_statement_with_many_restarts(sessions):
+    sessions.monitor.execute("INSERT INTO t SELECT g, 1 FROM generate_series(4, 100) g")
+    open_worker, new_worker = sessions.connect(), sessions.connect()
+    open_worker.execute("BEGIN; DELETE FROM t WHERE id = 4")
+    selections = []
+
+    def take_job(number):
+        if number < 4:
+            sessions.monitor.execute(f"DELETE FROM t WHERE id = {number}")
+            return
+        open_worker.execute("DELETE FROM t WHERE id = 100; COMMIT")
+        sql = "SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+        selections.append(sessions.start_blocked_statement(new_worker, sql))
+
+    _, future = count_runs(sessions, f"BEGIN; {FIRST_JOB}", take_job)
+    future.result().nextset()
+    assert (future.result().fetchall(), selections[0].result().fetchall()) == ([(5,)], [(6,)])
+
+
+def test_long_wait_of_a_statement_with_many_restarts_admits_other_writers(sessions):
+    sessions.monitor.execute("INSERT INTO t SELECT g, 1 FROM generate_series(4, 100) g")
+    holder, writer = sessions.connect(), sessions.connect()
+    holder.execute("BEGIN; DELETE FROM t WHERE id = 4")
+    deletions = []
+
+    def delete_row(number):
+        if number < 4:
+            writer.execute(f"DELETE FROM t WHERE id = {number}")
+        else:
+            deletions.append(sessions.start_blocked_statement(writer, "DELETE FROM t WHERE id = 9"))
+
+    _, future = count_runs(sessions, FIRST_JOB, delete_row)
+    assert deletions[0].result().rowcount == 1
+    assert not future.done()
+    holder.execute("ROLLBACK")
+    assert future.result().fetchall() == [(4,)]
 
 
 def insert_many_keys(connection, table, number):
