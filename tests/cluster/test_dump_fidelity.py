@@ -1,6 +1,7 @@
 """A dump has every row and definition, and the commands of docs/migration.md restore it."""
 
 import os
+import re
 import subprocess
 
 import psycopg
@@ -84,6 +85,7 @@ def test_dump_has_the_rows_of_every_kind_of_partition(database, reference, dump_
             [1, 2, 7],
         ),
         ("ALTER TABLE lines DROP PARTITION p2", [1, 7]),
+        ("ALTER TABLE lines ADD PARTITION p2 DEFAULT; INSERT INTO lines VALUES (2)", [1, 2, 7]),
     ]:
         database.execute(change)
         dump_database(*options)
@@ -129,7 +131,7 @@ def test_dump_restores_defaults_with_keyword_operators(database, reference, dump
                 *("NOT false", "true AND 1 < 2", "false OR true", "1 IN (1, 2)", "'a' LIKE 'a%'"),
                 *("'a' ILIKE 'A'", "2 BETWEEN 1 AND 3", "1 IS NULL", "1 = ANY (ARRAY[1])"),
                 "CASE WHEN 1 IS NULL THEN true END IS NOT NULL",
-                "'a' NOT ILIKE 'A'",
+                *("'a' NOT ILIKE 'A'", "1 NOTNULL", "CASE WHEN 1 IS NULL THEN true END OR true"),
             )
         ),
         ("text", "'a' COLLATE \"C\""),
@@ -176,6 +178,58 @@ def test_documented_restore_of_large_tables_keeps_foreign_keys(
     assert database.execute("TABLE invoice_lines").fetchall() == [(1,)]
     with pytest.raises(psycopg.errors.ForeignKeyViolation):
         database.execute("DELETE FROM invoices")
+
+
+def test_documented_restore_of_large_tables_keeps_rows_that_precede_a_check(
+    database, reference, migrate_database
+):
+    reference.execute(
+        """CREATE TABLE lines (id int PRIMARY KEY, amount int); INSERT INTO lines VALUES (1, -5);
+        ALTER TABLE lines ADD CHECK (amount > 0) NOT VALID"""
+    )
+    migrate_database(read_blocks("migration.md", "Into Fenceline", "sh")[-1])
+    assert database.execute("TABLE lines").fetchall() == [(1, -5)]
+    with expect_error("23514"):
+        database.execute("INSERT INTO lines VALUES (2, -5)")
+
+
+def test_restore_accepts_a_partition_whose_default_replaces_that_of_a_domain(
+    database, reference, migrate_database
+):
+    reference.execute(
+        """CREATE DOMAIN invoice_number AS bigint DEFAULT 0; CREATE SEQUENCE numbers START 7;
+        CREATE TABLE invoices (month int, id invoice_number DEFAULT nextval('numbers'))
+        PARTITION BY LIST (month); ALTER SEQUENCE numbers OWNED BY invoices.id;
+        CREATE TABLE invoices_1 PARTITION OF invoices FOR VALUES IN (1)"""
+    )
+    migrate_database()
+    assert database.execute("INSERT INTO invoices_1 VALUES (1) RETURNING id").fetchall() == [(7,)]
+
+
+def list_restore_dependencies(dsn, path):
+    """Returns, for each entry of a dump, the entries that `pg_restore --jobs` awaits."""
+    run_reference_program("pg_dump", "-Oxs", "-n", "billing", "-Fc", "-f", path, dsn)
+    listing = run_reference_program("pg_restore", "--list", "--verbose", path)
+    entries = re.findall(r"\n(\d+); \d+ \d+ (.* billing .*) \S*(?:\n;\tdepends on:(.*))?", listing)
+    names = {number: name for number, name, _ in entries}
+    return {
+        name: {names[number] for number in numbers.split() if number in names}
+        for _, name, numbers in entries
+    }
+
+
+def test_dump_has_the_dependencies_of_postgresql(cluster, postgres, database, reference, tmp_path):
+    for connection in (database, reference):
+        connection.execute(
+            """CREATE TABLE accounts (id int PRIMARY KEY, code int UNIQUE);
+            CREATE TABLE lines (month int, id int, code int REFERENCES accounts (code),
+                                PRIMARY KEY (month, id), UNIQUE (month, code))
+            PARTITION BY LIST (month); CREATE INDEX ON lines (code);
+            CREATE TABLE lines_1 PARTITION OF lines FOR VALUES IN (1)"""
+        )
+    expected = list_restore_dependencies(postgres.dsn, tmp_path / "postgres.dump")
+    assert "CONSTRAINT billing lines lines_pkey" in expected["INDEX ATTACH billing lines_1_pkey"]
+    assert list_restore_dependencies(cluster.get_dsn(), tmp_path / "fenceline.dump") == expected
 
 
 def test_restore_keeps_a_leading_byte_order_mark(database, reference, migrate_database):

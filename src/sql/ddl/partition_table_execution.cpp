@@ -99,7 +99,8 @@ Task<Status> check_lost_defaults(Environment& environment, const TableEditor& pa
                    column.default_expression == make_nextval_call(name);
     }
     // pg_dump gives the parent a default with an owned sequence only after ATTACH.
-    const bool may_follow = uses_owned_sequence && parent_column.default_expression.empty();
+    const bool may_follow = uses_owned_sequence &&
+                            parent_column.default_expression == get_domain_default(parent_column);
     if (!is_serial && !may_follow) {
       co_return make_error(ErrorCode::kFeatureNotSupported,
                            "a partition cannot have another default for column \"{}\" than its "

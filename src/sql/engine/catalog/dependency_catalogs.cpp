@@ -1,6 +1,7 @@
 // The catalogs from which pg_dump learns what to dump, and in which order.
 
 #include <ranges>
+#include <set>
 
 #include "sql/engine/catalog/catalog_types.h"
 #include "sql/engine/catalog/foreign_key_text.h"
@@ -101,6 +102,14 @@ void add_domain_dependencies(const CatalogObjects& objects, ViewRows& rows) {
                                 rows);
 }
 
+/// The index of a key belongs to its constraint, which depends on the columns instead.
+void add_index_dependencies(const CatalogRelation& index, Oid oid, Oid table, ViewRows& rows) {
+  const ObjectAddress address{index.is_constraint ? kConstraintCatalogOid : kClassCatalogOid, oid};
+  if (index.is_constraint) add_dependency(rows, {kClassCatalogOid, oid}, address, "i");
+  for (const int number : std::set(index.key.begin(), index.key.end()))
+    add_dependency(rows, address, {kClassCatalogOid, table, static_cast<std::size_t>(number)}, "a");
+}
+
 void add_partition_dependency_rows(const ExecutionState& state, const PartitionRelation& relation,
                                    ViewRows& rows) {
   const CatalogRelation& source = relation.get_source();
@@ -108,6 +117,8 @@ void add_partition_dependency_rows(const ExecutionState& state, const PartitionR
   if (rows.admits("objid", relation.get_oid()) && rows.admits("refobjid", source.oid))
     add_dependency(rows, {catalog, relation.get_oid()}, {catalog, source.oid},
                    relation.is_table() ? "a" : "P");
+  if (!relation.is_table() && rows.admits("objid", relation.get_oid()))
+    add_index_dependencies(source, relation.get_oid(), relation.get_table_oid(), rows);
   if (relation.is_table() && rows.admits("classid", kDefaultCatalogOid) &&
       rows.admits("deptype", "n"))
     add_default_dependencies(*state.objects, relation.describe_relation(), rows);
@@ -137,6 +148,8 @@ void add_dependency_rows(const ExecutionState& state, ViewRows& rows) {
     if (relation.definition && relation.definition->view)
       add_view_dependencies(objects, relation, rows);
     add_default_dependencies(objects, relation, rows);
+    if (relation.kind == RelationKind::kIndex)
+      add_index_dependencies(relation, relation.oid, relation.table, rows);
     if (relation.kind != RelationKind::kSequence || relation.table == 0) continue;
     add_dependency(rows, address,
                    {kClassCatalogOid, relation.table, static_cast<std::size_t>(relation.key[0])},
