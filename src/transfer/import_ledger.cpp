@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 namespace fenceline::transfer {
@@ -10,6 +11,12 @@ namespace {
 
 /// Keeps a statement below the protocol's limit of 65,535 parameters.
 constexpr std::size_t kMaxStatementEntryCount = 10'000;
+/// Precedes the time of a batch's entries, in microseconds, at the end of its application_name.
+constexpr std::string_view kBatchLabel = " batch ";
+
+std::string format_microseconds(std::string_view time) {
+  return fmt::format("(extract(epoch FROM {}) * 1000000)::bigint", time);
+}
 
 std::set<std::string> list_urls(std::span<const ObjectInput> objects) {
   std::set<std::string> urls;
@@ -17,19 +24,21 @@ std::set<std::string> list_urls(std::span<const ObjectInput> objects) {
   return urls;
 }
 
-/// Any user can create a relation with that name, so this checks the columns that are read.
-Result<std::vector<std::string>> list_readable_ledgers(SqlClient& client) {
+/// Any user can create a relation with that name, so this checks the columns that are read. Returns
+/// for each name whether the ledger can have archived entries.
+Result<std::map<std::string, bool>> list_readable_ledgers(SqlClient& client) {
   const char* sql =
-      "SELECT nspname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = "
-      "relnamespace JOIN pg_catalog.pg_attribute ON attrelid = c.oid WHERE relname = "
+      "SELECT nspname, count(*) = 4 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON "
+      "n.oid = relnamespace JOIN pg_catalog.pg_attribute ON attrelid = c.oid WHERE relname = "
       "'fenceline_imported_files' AND relkind = 'r' AND (attname = 'table_oid' AND atttypid = 20 "
-      "OR attname = 'url' AND atttypid = 25 OR attname = 'imported_at' AND atttypid = 1184) "
-      "GROUP BY nspname, c.oid HAVING count(*) = 3 AND has_table_privilege(c.oid, 'SELECT')";
+      "OR attname IN ('url', 'table_identity') AND atttypid = 25 OR attname = 'imported_at' AND "
+      "atttypid = 1184) GROUP BY nspname, c.oid HAVING count(*) FILTER (WHERE attname <> "
+      "'table_identity') = 3 AND has_table_privilege(c.oid, 'SELECT')";
   ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {}));
-  std::vector<std::string> names;
+  std::map<std::string, bool> ledgers;
   for (const std::vector<std::string>& row : rows)
-    names.push_back(quote_identifier(row.at(0)) + ".fenceline_imported_files");
-  return names;
+    ledgers[quote_identifier(row.at(0)) + ".fenceline_imported_files"] = row.at(1) == "t";
+  return ledgers;
 }
 
 }  // namespace
@@ -78,24 +87,35 @@ Status ImportLedger::prepare_table(SqlClient& client) {
   has_identity_columns_ = rows[0].at(1) == "t";
   if (!has_identity_columns_) return {};
   return client.execute(fmt::format(
-      "ALTER TABLE {} ADD IF NOT EXISTS table_name text, ADD IF NOT EXISTS table_identity text",
-      quoted_name_));
+      "ALTER TABLE {0} ADD IF NOT EXISTS table_name text, ADD IF NOT EXISTS table_identity text; "
+      "INSERT INTO {0} SELECT -{1}, '#' || url, entity_tag, imported_at, NULL, table_oid::text "
+      "FROM {0} WHERE table_oid > 0 AND url <> '' AND isfinite(imported_at) ON CONFLICT DO NOTHING",
+      quoted_name_, format_microseconds("imported_at")));
 }
 
 Status ImportLedger::delete_unpaired_entries(SqlClient& client) const {
-  const std::string selection =
-      target_.is_partition() ? fmt::format(
-                                   "FROM {0} WHERE table_oid = {1} AND table_name IS NOT NULL "
-                                   "AND url NOT IN (SELECT url FROM {0} WHERE table_oid = {2})",
-                                   quoted_name_, target_.oid, target_.stored_oid)
-                             : fmt::format(
-                                   "FROM {0} e WHERE table_oid = {1} AND table_identity LIKE '% %' "
-                                   "AND NOT EXISTS (SELECT 1 FROM {0} p WHERE p.url = e.url AND "
-                                   "p.table_oid::text = split_part(e.table_identity, ' ', 2))",
-                                   quoted_name_, target_.oid);
-  // Only then is the privilege to delete required.
-  ASSIGN_OR_RETURN(const std::uint64_t count, client.fetch_integer("SELECT count(*) " + selection));
-  return count == 0 ? Status() : client.execute("DELETE " + selection);
+  const std::string partitions =
+      target_.is_partition()
+          ? fmt::format("e.table_oid = {} AND e.table_name IS NOT NULL", target_.oid)
+          : fmt::format(
+                "(e.table_oid, e.table_name) IN (SELECT oid::bigint, relname::text FROM "
+                "pg_catalog.pg_class JOIN pg_catalog.pg_inherits ON inhrelid = oid WHERE inhparent "
+                "= {})",
+                target_.oid);
+  const std::array selections{
+      fmt::format("FROM {0} e WHERE {1} AND url NOT IN (SELECT url FROM {0} WHERE table_oid = {2})",
+                  quoted_name_, partitions, target_.stored_oid),
+      fmt::format("FROM {0} e WHERE table_oid = {1} AND table_identity LIKE '% {2}' AND NOT EXISTS "
+                  "(SELECT 1 FROM {0} p WHERE p.url = e.url AND "
+                  "p.table_oid::text = split_part(e.table_identity, ' ', 2))",
+                  quoted_name_, target_.stored_oid, target_.is_partition() ? target_.oid : "%")};
+  for (const std::string& selection : selections) {
+    // Only then is the privilege to delete required.
+    ASSIGN_OR_RETURN(const std::uint64_t count,
+                     client.fetch_integer("SELECT count(*) " + selection));
+    if (count > 0) RETURN_IF_ERROR(client.execute("DELETE " + selection));
+  }
+  return {};
 }
 
 Result<std::map<std::string, std::string>> ImportLedger::fetch_entity_tags(
@@ -177,23 +197,46 @@ Status ImportLedger::check_anonymous_entries(SqlClient& client) const {
                     target_.quoted_name, quoted_name_, own_condition_);
 }
 
+std::string ImportLedger::make_foreign_condition(const std::string& quoted_ledger_name,
+                                                 bool is_archived) const {
+  if (quoted_ledger_name != quoted_name_) return "true";
+  if (!is_archived) return fmt::format("NOT ({})", own_condition_);
+  // As in `open`, the OID counts only with the identity or the name. Release 3 recorded neither.
+  return fmt::format(
+      "NOT (table_identity IN ('{0}', '{1}') OR starts_with(table_identity, '{1} ') AND "
+      "(split_part(table_identity, ' ', 2) = {2} OR table_identity = '{1} ' || "
+      "split_part(table_identity, ' ', 2) || {3}))",
+      target_.oid, target_.stored_oid, quote_literal(target_.identity),
+      quote_literal(' ' + target_.stored_name));
+}
+
 Result<std::vector<ImportLedger::ForeignEntry>> ImportLedger::fetch_foreign_entries(
     SqlClient& client, std::span<const ObjectInput> objects) const {
   std::vector<ForeignEntry> entries;
   if (objects.empty()) return entries;
   const std::set<std::string> urls = list_urls(objects);
-  ASSIGN_OR_RETURN(const std::vector<std::string> ledger_names, list_readable_ledgers(client));
-  for (const std::string& ledger_name : ledger_names) {
-    const std::string sql = fmt::format(
-        "SELECT url, table_oid, imported_at, (extract(epoch FROM imported_at) * 1000000)::bigint "
-        "FROM {} WHERE url BETWEEN $1 AND $2 AND NOT ({}) AND imported_at < 'infinity' AND "
-        "imported_at > coalesce((SELECT imported_at FROM {} WHERE {} AND url = ''), '-infinity')",
-        ledger_name, ledger_name == quoted_name_ ? own_condition_ : "false", quoted_name_,
-        own_condition_);
-    ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {*urls.begin(), *urls.rbegin()}));
-    for (const std::vector<std::string>& row : rows) {
-      if (urls.contains(row.at(0)))
-        entries.emplace_back(row[0], row[1], row[2], std::stoll(row[3]), ledger_name);
+  ASSIGN_OR_RETURN(const auto ledgers, list_readable_ledgers(client));
+  for (const auto& [ledger_name, has_archive] : ledgers) {
+    for (const bool is_archived : {false, true}) {
+      if (is_archived && !has_archive) continue;
+      const std::string prefix = is_archived ? "#" : "";
+      const std::string_view column = is_archived ? "table_identity" : "table_oid";
+      const std::string sql = fmt::format(
+          "SELECT url, {}, imported_at, {} FROM {} WHERE url BETWEEN $1 AND $2 AND {} AND "
+          "imported_at < 'infinity' AND imported_at > coalesce((SELECT imported_at FROM {} WHERE "
+          "{} AND url = ''), '-infinity')",
+          column, format_microseconds("imported_at"), ledger_name,
+          make_foreign_condition(ledger_name, is_archived), quoted_name_, own_condition_);
+      ASSIGN_OR_RETURN(const auto rows,
+                       client.fetch_rows(sql, {prefix + *urls.begin(), prefix + *urls.rbegin()}));
+      for (const std::vector<std::string>& row : rows) {
+        std::string url = row.at(0).substr(prefix.size());
+        if (!urls.contains(url)) continue;
+        entries.emplace_back(
+            std::move(url),
+            fmt::format("{} = {}", column, is_archived ? quote_literal(row[1]) : row[1]), row[2],
+            std::stoll(row[3]), ledger_name, is_archived);
+      }
     }
   }
   std::ranges::stable_sort(entries, {}, &ForeignEntry::microseconds);
@@ -203,16 +246,18 @@ Result<std::vector<ImportLedger::ForeignEntry>> ImportLedger::fetch_foreign_entr
 Result<bool> ImportLedger::has_only_own_batches(SqlClient& client, const std::string& since) const {
   ASSIGN_OR_RETURN(const RowHistory history, RowHistory::fetch(client, target_, since));
   if (history.has_other_commits) return false;
-  if (history.copy_count > 0) {
-    if (!has_identity_columns_) return false;
-    // The entries of a batch share one time. Those that a user has copied have no identity.
-    const std::string sql = fmt::format(
-        "SELECT count(DISTINCT imported_at) FROM {} WHERE {} AND table_identity = {} AND "
-        "imported_at >= {}",
-        quoted_name_, own_condition_, quote_literal(target_.identity),
-        quote_literal(history.start_time));
-    ASSIGN_OR_RETURN(const std::uint64_t batch_count, client.fetch_integer(sql));
-    if (batch_count < history.copy_count) return false;
+  if (!history.copy_applications.empty()) {
+    const std::string sql =
+        fmt::format("SELECT DISTINCT {} FROM {} WHERE {} AND isfinite(imported_at)",
+                    format_microseconds("imported_at"), quoted_name_, own_condition_);
+    ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {}));
+    const auto batch_times = rows | std::views::join | std::ranges::to<std::set>();
+    for (const std::string& name : history.copy_applications) {
+      const std::size_t offset = name.rfind(kBatchLabel);
+      if (offset == std::string::npos ||
+          !batch_times.contains(name.substr(offset + kBatchLabel.size())))
+        return false;
+    }
   }
   if (history.starts_empty) return true;
   return has_history_since(client, target_, since);
@@ -223,18 +268,20 @@ std::unexpected<Error> ImportLedger::make_foreign_entry_error(
   const ForeignEntry& first = entries.front();
   std::set<std::string> urls;
   for (const ForeignEntry& entry : entries) {
-    if (entry.table_oid == first.table_oid && entry.quoted_ledger_name == first.quoted_ledger_name)
+    if (entry.table_condition == first.table_condition &&
+        entry.quoted_ledger_name == first.quoted_ledger_name)
       urls.insert(entry.url);
   }
+  const std::string prefix = first.is_archived ? "#" : "";
   return make_error(
       ErrorCode::kDataException,
       "{}: {} objects, this one among them, were imported into another table, from which {} may "
       "have their rows; if it lacks them, see docs/import-export.md; if it has them all, run "
-      "INSERT INTO {} (table_oid, url, entity_tag) SELECT {}, url, entity_tag FROM {} WHERE "
-      "table_oid = {} AND url BETWEEN {} AND {} ON CONFLICT DO NOTHING",
+      "INSERT INTO {} (table_oid, url, entity_tag) SELECT {}, {}, entity_tag FROM {} WHERE "
+      "{} AND url BETWEEN {} AND {} ORDER BY imported_at DESC ON CONFLICT DO NOTHING",
       first.url, urls.size(), target_.quoted_name, quoted_name_, target_.oid,
-      first.quoted_ledger_name, first.table_oid, quote_literal(*urls.begin()),
-      quote_literal(*urls.rbegin()));
+      first.is_archived ? "substr(url, 2)" : "url", first.quoted_ledger_name, first.table_condition,
+      quote_literal(prefix + *urls.begin()), quote_literal(prefix + *urls.rbegin()));
 }
 
 std::unexpected<Error> ImportLedger::make_change_error(std::string_view url) const {
@@ -265,6 +312,24 @@ Result<std::set<std::string>> ImportLedger::write_entries(SqlClient& client,
       fmt::join(tuples, ", "), conflict_action);
   ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, parameters));
   return rows | std::views::join | std::ranges::to<std::set>();
+}
+
+Status ImportLedger::archive_entries(SqlClient& client,
+                                     std::span<const ObjectInput> objects) const {
+  if (!has_identity_columns_ || objects.empty()) return {};
+  std::vector<std::string> parameters{
+      fmt::format("{} {} {}", target_.stored_oid, target_.identity, target_.stored_name)};
+  std::vector<std::string> tuples;
+  for (const auto& [file, entity_tag] : objects) {
+    parameters.insert(parameters.end(), {'#' + file.get_name().string(), entity_tag});
+    tuples.push_back(
+        fmt::format("(${}::text, ${}::text)", parameters.size() - 1, parameters.size()));
+  }
+  const std::string sql = fmt::format(
+      "INSERT INTO {} (table_oid, url, entity_tag, table_identity) SELECT -{}, url, entity_tag, "
+      "$1::text FROM (VALUES {}) files (url, entity_tag) ON CONFLICT DO NOTHING",
+      quoted_name_, format_microseconds("now()"), fmt::join(tuples, ", "));
+  return client.fetch_rows(sql, parameters).transform([](const auto&) {});
 }
 
 Result<std::vector<ObjectInput>> ImportLedger::insert_entries(
@@ -298,6 +363,16 @@ Result<std::vector<ObjectInput>> ImportLedger::insert_entries(
   return inserted_objects;
 }
 
+Status ImportLedger::finish_batch(SqlClient& client, std::span<const ObjectInput> objects) const {
+  const std::string sql = fmt::format(
+      "SELECT set_config('application_name', left(current_setting('application_name'), 40) || "
+      "'{}' || {}, true)",
+      kBatchLabel, format_microseconds("now()"));
+  RETURN_IF_ERROR(client.fetch_rows(sql, {}));
+  // The history has the name at the transaction's last write.
+  return archive_entries(client, objects);
+}
+
 Status ImportLedger::replace_entries(SqlClient& client,
                                      std::span<const ObjectInput> objects) const {
   RETURN_IF_ERROR(check_inherited_entries(client, objects));
@@ -307,8 +382,10 @@ Status ImportLedger::replace_entries(SqlClient& client,
   // An entry that keeps its former entity tag makes a later import refuse the object.
   const std::string_view action =
       privileges.at(0).at(0) == "t" ? "UPDATE SET entity_tag = excluded.entity_tag" : "NOTHING";
-  for (const auto chunk : objects | std::views::chunk(kMaxStatementEntryCount))
+  for (const auto chunk : objects | std::views::chunk(kMaxStatementEntryCount)) {
     RETURN_IF_ERROR(write_entries(client, chunk, /*is_for_parent=*/false, action));
+    RETURN_IF_ERROR(archive_entries(client, chunk));
+  }
   return {};
 }
 
@@ -329,8 +406,9 @@ Status ImportLedger::check_moved_rows(SqlClient& client,
   if (!history.has_other_commits) return {};
   ASSIGN_OR_RETURN(std::vector<ForeignEntry> entries, fetch_foreign_entries(client, objects));
   // `insert_entries` has written those of the parent.
-  std::erase_if(entries,
-                [&](const ForeignEntry& entry) { return entry.table_oid == target_.stored_oid; });
+  std::erase_if(entries, [&](const ForeignEntry& entry) {
+    return entry.table_condition == "table_oid = " + target_.stored_oid;
+  });
   if (entries.empty()) return {};
   return make_foreign_entry_error(entries);
 }

@@ -20,6 +20,10 @@ namespace fenceline::transfer {
 /// Entries stay when rows move to another table, and an OID can pass to another table. An object
 /// that has only a *foreign* entry therefore loads only with a proof that this table lacks its
 /// rows.
+///
+/// Users delete a table's entries to load its files again. Each entry therefore has an *archived*
+/// copy, which only other tables heed. Its `table_oid` is its time in negative microseconds, its
+/// `url` begins with '#', and its `table_identity` is the table's OID, identity and name.
 class ImportLedger {
  public:
   /// Creates `fenceline_imported_files` if it is absent.
@@ -35,6 +39,9 @@ class ImportLedger {
   /// Fails if another entry has another entity tag.
   Result<std::vector<ObjectInput>> insert_entries(SqlClient& client,
                                                   std::span<const ObjectInput> objects) const;
+  /// Follows the load of `objects`, the result of `insert_entries`. Gives the transaction a name in
+  /// `fenceline.history` that refers to those entries.
+  [[nodiscard]] Status finish_batch(SqlClient& client, std::span<const ObjectInput> objects) const;
   /// Records, in the open transaction, that `objects` replace the rows of a partition.
   [[nodiscard]] Status replace_entries(SqlClient& client,
                                        std::span<const ObjectInput> objects) const;
@@ -47,11 +54,13 @@ class ImportLedger {
  private:
   struct ForeignEntry {
     std::string url;
-    std::string table_oid;
+    /// The SQL condition of the entries of its table.
+    std::string table_condition;
     /// The text of a timestamptz, and its value.
     std::string imported_at;
     std::int64_t microseconds = 0;
     std::string quoted_ledger_name;
+    bool is_archived = false;
   };
 
   [[nodiscard]] Status prepare_table(SqlClient& client);
@@ -66,6 +75,8 @@ class ImportLedger {
                                               std::span<const ObjectInput> objects,
                                               bool is_for_parent,
                                               std::string_view conflict_action) const;
+  [[nodiscard]] Status archive_entries(SqlClient& client,
+                                       std::span<const ObjectInput> objects) const;
   /// Fails if an entry that the table has inherited with its OID has the key of one of `objects`.
   [[nodiscard]] Status check_inherited_entries(SqlClient& client,
                                                std::span<const ObjectInput> objects) const;
@@ -76,6 +87,8 @@ class ImportLedger {
   /// table's entry with an empty URL. The oldest comes first.
   Result<std::vector<ForeignEntry>> fetch_foreign_entries(
       SqlClient& client, std::span<const ObjectInput> objects) const;
+  /// Returns the SQL condition of the entries in `quoted_ledger_name` that belong to another table.
+  std::string make_foreign_condition(const std::string& quoted_ledger_name, bool is_archived) const;
   /// Whether the history proves that only this table's own batches gave it rows from `since` on.
   Result<bool> has_only_own_batches(SqlClient& client, const std::string& since) const;
   std::unexpected<Error> make_foreign_entry_error(std::span<const ForeignEntry> entries) const;

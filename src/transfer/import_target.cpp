@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <set>
 
 namespace fenceline::transfer {
 namespace {
@@ -50,28 +49,27 @@ Result<RowHistory> RowHistory::fetch(SqlClient& client, const ImportTarget& targ
                                      const std::string& since) {
   ASSIGN_OR_RETURN(
       const auto rows,
-      client.fetch_rows("SELECT lsn, committed_at, operation, partition_name, rows_after = 0 FROM "
-                        "fenceline.history WHERE schema_name = $1 AND table_name = $2 AND "
-                        "committed_at >= $3 ORDER BY lsn, rows_after",
+      client.fetch_rows("SELECT application_name, committed_at, operation, partition_name, "
+                        "rows_after = 0 FROM fenceline.history WHERE schema_name = $1 AND "
+                        "table_name = $2 AND committed_at >= $3 "
+                        "ORDER BY lsn, operation <> 'DROP TABLE', rows_after",
                         {target.schema, target.stored_name, since}));
   RowHistory history{since};
-  std::set<std::string> copy_lsns;
   for (const std::vector<std::string>& row : rows) {
     const std::string& operation = row[2];
     const std::string& partition_name = row[3];
     const bool concerns_all_rows = partition_name.empty() || target.is_partition();
     if (target.is_partition() && !partition_name.empty() && partition_name != target.name) continue;
-    if (row[4] == "t") {
+    // A table that takes the name of a dropped one can already have rows.
+    if (row[4] == "t" && operation != "DROP TABLE") {
       if (!concerns_all_rows) continue;
       history = {.start_time = row[1], .starts_empty = true};
-      copy_lsns.clear();
     } else if (operation == "COPY") {
-      copy_lsns.insert(row[0]);
+      history.copy_applications.insert(row[0]);
     } else if (!std::ranges::contains(kOperationsWithoutNewRows, operation)) {
       history.has_other_commits = true;
     }
   }
-  history.copy_count = copy_lsns.size();
   return history;
 }
 

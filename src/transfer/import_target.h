@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "transfer/sql_client.h"
 
 namespace fenceline::transfer {
@@ -34,9 +36,9 @@ struct RowHistory {
   /// The text of a timestamptz: `since`, or that later moment.
   std::string start_time;
   bool starts_empty = false;
-  /// The commits whose only command was COPY, as in a batch of an import.
-  std::size_t copy_count = 0;
-  /// Whether there is any other, such as an INSERT, an EXCHANGE PARTITION or a RESTORE.
+  /// The `application_name` of each transaction whose only command was COPY, as in a batch.
+  std::set<std::string> copy_applications;
+  /// Whether there is any other one, such as an INSERT, an EXCHANGE PARTITION or a RESTORE.
   bool has_other_commits = false;
 };
 

@@ -1,0 +1,61 @@
+"""A file of another table loads only if the history shows each origin of the target's rows."""
+
+import pytest
+from support.object_source import MONTH_FILES, MONTH_ROWS
+from support.statements import copy_in, copy_out
+
+
+def test_entry_without_a_batch_hides_no_other_copy(database, source):
+    """As after batches that share a commit, the entries have more times than there are commits."""
+    source.write_objects(MONTH_FILES)
+    database.execute("CREATE TABLE source (LIKE target)")
+    source.run_import(key="month=1", table="source")
+    copy_in(database, "COPY target FROM STDIN", copy_out(database, "COPY source TO STDOUT"))
+    source.run_import(key="month=2")
+    database.execute(
+        """INSERT INTO fenceline_imported_files
+        SELECT table_oid, url || '.old', entity_tag, now(), table_name, table_identity
+        FROM fenceline_imported_files WHERE table_oid = 'target'::regclass::oid::bigint"""
+    )
+    assert "another table" in source.run_import(exit_status=1)
+
+
+@pytest.mark.parametrize("removal", ["DROP TABLE target", "ALTER TABLE target RENAME TO retired"])
+def test_refuses_files_of_a_rebuilt_table(database, source, removal):
+    source.write_objects(MONTH_FILES)
+    database.execute("CREATE TABLE source (LIKE target)")
+    source.run_import(table="source")
+    database.execute(
+        """CREATE TABLE rebuilt (LIKE target) PARTITION BY LIST (month);
+        ALTER TABLE rebuilt ADD PARTITION p1 FOR VALUES IN (1, 2, 3);
+        INSERT INTO rebuilt TABLE source"""
+    )
+    database.execute(
+        f"""{removal}; ALTER TABLE rebuilt RENAME TO target;
+        ALTER TABLE target ADD PARTITION p4 FOR VALUES IN (4)"""
+    )
+    assert "another table" in source.run_import(exit_status=1)
+    assert source.read_rows() == MONTH_ROWS
+
+
+@pytest.mark.parametrize("reloaded_table", ["target", "target_1"])
+@pytest.mark.parametrize("entry_table", ["target", "target_1"])
+def test_corrected_file_loads_after_the_deletion_of_either_entry(
+    database, source, entry_table, reloaded_table
+):
+    database.execute(
+        """DROP TABLE target; CREATE TABLE target (month int, id int) PARTITION BY LIST (month);
+        CREATE TABLE target_1 PARTITION OF target FOR VALUES IN (1);
+        CREATE TABLE target_2 PARTITION OF target DEFAULT"""
+    )
+    source.write_objects({"month=1/part.csv": "id\n1\n", "month=2/part.csv": "id\n2\n"})
+    for month in (1, 2):
+        source.run_import(key=f"month={month}", table=f"target_{month}")
+    source.write_objects({"month=1/part.csv": "id\n9\n"})
+    database.execute(
+        f"""TRUNCATE target_1; DELETE FROM fenceline_imported_files
+        WHERE table_oid = '{entry_table}'::regclass::oid::bigint AND url LIKE '%month=1%'"""
+    )
+    source.run_import(key="month=1", table=reloaded_table)
+    assert "imported 0 rows" in source.run_import()
+    assert source.read_rows() == [(1, 9), (2, 2)]
