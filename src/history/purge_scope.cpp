@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/table_version.h"
+#include "common/concurrency.h"
 #include "history/row_lineage.h"
 #include "history/table_groups.h"
 
@@ -10,6 +12,7 @@ namespace fenceline {
 namespace {
 
 constexpr std::string_view kPartitionDrop = "DROP PARTITION";
+constexpr std::size_t kMaxConcurrentReads = 64;
 
 /// Release 3 recorded only which tables have received objects.
 bool has_row_transfers(const proto::HistoryCommit& commit) {
@@ -23,8 +26,14 @@ struct NameUses {
   std::set<TableId> renamed_tables;
   /// Their drop is no longer in the history.
   std::set<TableId> expired_tables;
-  /// The last table that has dropped a partition of that name.
+  /// A table that has had a partition of that name.
   std::string parent_name;
+};
+
+/// The last version of a dropped table.
+struct DroppedVersion {
+  QualifiedName name;
+  ObjectReference object;
 };
 
 class ScopeSearch {
@@ -43,6 +52,7 @@ class ScopeSearch {
       return true;
     };
     CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
+    CO_RETURN_IF_ERROR(co_await add_dropped_parents());
     CO_ASSIGN_OR_RETURN(const NameUses uses, select_name());
     PurgeScope scope{uses.name, uses.named_tables};
     for (const TableId id : uses.renamed_tables)
@@ -104,6 +114,7 @@ class ScopeSearch {
     for (const proto::TableChange& change : commit.undo_changes()) {
       add_former_name(TableId{change.table_id()}, change.new_entry().schema(),
                       change.new_entry().name());
+      add_dropped_version(change, Lsn{commit.lsn()});
     }
     for (const proto::DroppedTable& table : description.dropped_tables())
       add_former_name(TableId{table.table_id()}, table.schema(), table.name());
@@ -119,7 +130,8 @@ class ScopeSearch {
                           const proto::HistoryOperation& operation) {
     NameUses* uses = find_uses(operation.schema(), operation.partition_name());
     if (uses == nullptr) return;
-    uses->parent_name = operation.table_name();
+    const TableEntry* parent = snapshot_.find_table(TableId{operation.table_id()});
+    uses->parent_name = parent != nullptr ? parent->name.name : operation.table_name();
     if (has_row_transfers(commit)) return;
     // The table of a DETACH, if the same transaction has dropped it.
     for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
@@ -129,6 +141,49 @@ class ScopeSearch {
         uses->named_tables.insert(TableId{transfer.target_table_id()});
       }
     }
+  }
+
+  void add_dropped_version(const proto::TableChange& change, Lsn lsn) {
+    const TableId id{change.table_id()};
+    const QualifiedName name{change.new_entry().schema(), change.new_entry().name()};
+    const auto has_schema = [&](const NameUses& uses) { return uses.name.schema == name.schema; };
+    if (snapshot_.find_table(id) != nullptr || std::ranges::none_of(name_uses_, has_schema) ||
+        lsn <= state_.get_purge_lsn(id)) {
+      return;
+    }
+    if (const auto version = decode_reference(change.new_entry().version()))
+      dropped_versions_[id] = {name, *version};
+  }
+
+  /// No commit names the partitions that are dropped with their table.
+  Task<Status> add_dropped_parents() {
+    const auto is_known = [](const NameUses& uses) { return !uses.named_tables.empty(); };
+    if (std::ranges::any_of(name_uses_, is_known)) co_return Status();
+    const auto versions = dropped_versions_ | std::views::values | std::ranges::to<std::vector>();
+    const auto start_search = [&](std::size_t index) {
+      return add_dropped_parent(versions[index]);
+    };
+    co_return co_await run_concurrently(versions.size(), kMaxConcurrentReads, start_search);
+  }
+
+  Task<Status> add_dropped_parent(const DroppedVersion& table) {
+    const auto add_names = [&](const PartitionPage& page) {
+      for (const PartitionView& partition : page.list_views()) {
+        if (NameUses* uses = find_uses(table.name.schema, partition.name))
+          uses->parent_name = table.name.name;
+      }
+    };
+    if (state_.lost_objects->contains(table.object.id)) co_return Status();
+    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await reader_.get_loader()(table.object));
+    CO_ASSIGN_OR_RETURN(const auto stored, decode_table_version(bytes.get_view()));
+    for (const auto& page : stored.version.partitions.get_pages()) add_names(*page);
+    for (const ObjectReference& reference : stored.pages) {
+      if (state_.lost_objects->contains(reference.id)) continue;
+      CO_ASSIGN_OR_RETURN(const SharedBytes page_bytes, co_await reader_.get_loader()(reference));
+      CO_ASSIGN_OR_RETURN(const PartitionPage page, decode_partition_page(page_bytes.get_view()));
+      add_names(page);
+    }
+    co_return Status();
   }
 
   void add_released_links() {
@@ -213,6 +268,8 @@ class ScopeSearch {
   const HistoryState& state_;
   const CatalogSnapshot& snapshot_;
   std::vector<NameUses> name_uses_;
+  /// Only the readable ones in the schemas of `name_uses_`.
+  std::map<TableId, DroppedVersion> dropped_versions_;
   TableGroups links_;
   /// The part of `links_` for which no commit names the partitions.
   TableGroups coarse_links_;

@@ -121,12 +121,13 @@ void ChangeRecorder::describe_transfers(proto::CommitDescription& description) c
     transfer.set_target_table_id(target.value);
     if (source.lsn) transfer.set_source_lsn(source.lsn->value);
   }
-  for (const auto& [source, target, source_lsn, is_exchange] : row_transfers_) {
+  for (const auto& [source, target, source_lsn, is_exchange, is_partial] : row_transfers_) {
     proto::RowTransfer& transfer = *description.add_row_transfers();
     if (source.table != TableId()) encode_location(source, *transfer.mutable_source());
     encode_location(target, *transfer.mutable_target());
     if (source_lsn) transfer.set_source_lsn(source_lsn->value);
     transfer.set_is_exchange(is_exchange);
+    transfer.set_is_partial(is_partial);
   }
 }
 
@@ -168,11 +169,13 @@ std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
   description.set_format_version(kFormatVersion);
   describe_transfers(description);
   describe_dropped_tables(write_set, description);
-  for (const auto& [counter_id, value, is_called] : rewinds_) {
+  for (const auto& [counter_id, value, is_called, new_value, is_new_value_called] : rewinds_) {
     proto::CounterRewind& rewind = *description.add_rewinds();
     rewind.set_counter_id(counter_id);
     rewind.set_value(value);
     rewind.set_is_called(is_called);
+    rewind.set_new_value(new_value);
+    rewind.set_is_new_value_called(is_new_value_called);
   }
   proto::TransactionDescription& transaction = *description.add_transactions();
   transaction.set_user_name(user_name_);
@@ -186,7 +189,11 @@ std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
     }
     if (const auto& names = scope_.at(id))
       std::erase_if(changes, [&](const auto& change) { return !names->contains(change.name); });
-    if (changes.empty()) changes.push_back({"", count_rows(table.base), count_rows(table.current)});
+    // Otherwise no row would tell that the name now means a table with other rows.
+    const bool is_renamed =
+        table.base && table.current && table.base->entry.name != table.current->entry.name;
+    if (changes.empty() || is_renamed)
+      changes.push_back({"", count_rows(table.base), count_rows(table.current)});
     const QualifiedName& name = (table.current ? table.current : table.base)->entry.name;
     for (const PartitionChange& change : changes) {
       std::string text = !table.current       ? "DROP TABLE"

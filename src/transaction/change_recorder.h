@@ -36,6 +36,8 @@ class ChangeRecorder {
     std::string counter_id;
     std::int64_t value = 0;
     bool is_called = false;
+    std::int64_t new_value = 0;
+    bool is_new_value_called = false;
   };
 
   /// The table whose objects another one receives.
@@ -66,6 +68,11 @@ class ChangeRecorder {
   void record_move(Location source, Location target, bool is_exchange) {
     row_transfers_.emplace_back(std::move(source), std::move(target), std::nullopt, is_exchange);
   }
+  /// A statement has given `target` rows of `source`, a partition of the same table. An empty
+  /// `source` stands for any of them.
+  void record_partial_move(Location source, Location target) {
+    row_transfers_.push_back({std::move(source), std::move(target), {}, false, true});
+  }
   /// `location` has lost all its rows. Omitting one lets a purge reach a table that has held only
   /// those.
   void record_removal(Location location) { record_move({}, std::move(location), false); }
@@ -95,6 +102,7 @@ class ChangeRecorder {
     Location target;
     std::optional<Lsn> source_lsn;
     bool is_exchange = false;
+    bool is_partial = false;
   };
 
   struct Command {

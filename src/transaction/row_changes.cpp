@@ -44,6 +44,8 @@ Status RowChanges::delete_row(RowId row, std::optional<std::size_t> replacement)
   std::vector<std::uint64_t>& ordinals = deleted_rows_[get_row_partition(row)];
   if (ordinals.empty()) partitions_.insert(get_row_partition(row));
   ordinals.push_back(get_row_ordinal(row));
+  if (replacement && version_.partitions.size() > 1)
+    former_partitions_.emplace_back(*replacement, get_row_partition(row));
   if (deleted_row_count_ < kMaxContendedKeyLockCount) {
     // Key locks are chosen only if the buffer has all new rows.
     if (replacement) *replacement += buffer_->partitions.size();
@@ -165,6 +167,37 @@ Status RowChanges::route_rows(const RowBatch& rows) {
   return {};
 }
 
+void RowChanges::observe_moves(std::size_t first_row) {
+  for (const auto& [row, source] : former_partitions_) {
+    const std::uint32_t target = buffer_->partitions[first_row + row];
+    if (target == source) continue;
+    std::optional<std::uint32_t>& known_source =
+        move_sources_.try_emplace(target, source).first->second;
+    if (known_source != source) known_source.reset();
+  }
+  former_partitions_.clear();
+}
+
+void RowChanges::record_transfers() {
+  ChangeRecorder& recorder = transaction_.get_recorder();
+  const auto make_location = [&](std::size_t index) {
+    return ChangeRecorder::Location{entry_.id,
+                                    std::string(version_.partitions.get_view(index).name)};
+  };
+  if (has_self_source_ && version_.definition->partition_method != PartitionMethod::kNone) {
+    for (const std::uint32_t target : partitions_) move_sources_[target].reset();
+  }
+  for (const auto& [target, source] : move_sources_) {
+    recorder.record_partial_move(source ? make_location(*source) : ChangeRecorder::Location(),
+                                 make_location(target));
+  }
+  if (!buffer_->partitions.empty() || sorter_) return;
+  for (const auto& [index, ordinals] : deleted_rows_) {
+    if (ordinals.size() == version_.partitions.get_view(index).content.row_count)
+      recorder.record_removal(make_location(index));
+  }
+}
+
 void RowChanges::observe_rows(std::size_t first_row) {
   const auto partitions = std::span(buffer_->partitions).subspan(first_row);
   if (!is_load_ || partitions.empty()) return;
@@ -247,6 +280,7 @@ Task<Status> RowChanges::insert_rows(RowBatch rows) {
     RETURN_IF_ERROR(check_not_null(entry_.name.name, *version_.definition, rows));
     const std::size_t first_row = buffer_->partitions.size();
     RETURN_IF_ERROR(route_rows(rows));
+    observe_moves(first_row);
     observe_rows(first_row);
     unique_check_.add_rows(*version_.definition, rows);
     return {};
@@ -355,11 +389,7 @@ Task<Status> RowChanges::compact_loaded_indexes() {
 
 Task<Status> RowChanges::finish() {
   if (partitions_.empty() && locked_partitions_.empty()) co_return Status();
-  for (const auto& [index, ordinals] : deleted_rows_) {
-    const PartitionView partition = version_.partitions.get_view(index);
-    if (ordinals.size() == partition.content.row_count && buffer_->partitions.empty() && !sorter_)
-      transaction_.get_recorder().record_removal({entry_.id, std::string(partition.name)});
-  }
+  record_transfers();
   CO_ASSIGN_OR_RETURN(const bool is_by_key, co_await choose_pending_rows());
   if (is_by_key) {
     const TableState table{entry_, std::make_shared<TableVersion>(version_)};

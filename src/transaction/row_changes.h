@@ -43,6 +43,9 @@ class RowChanges {
   /// `may_delete`.
   void lock_row(RowId row);
 
+  /// Declares that the new rows can have values of any partition of the table.
+  void set_self_source() { has_self_source_ = true; }
+
   /// `rows` has every column of the table.
   Task<Status> insert_rows(RowBatch rows);
 
@@ -57,6 +60,10 @@ class RowChanges {
   /// Precedes each write. Afterwards `version_` has the newest content of each partition so far.
   Task<Status> open_partitions();
   Status route_rows(const RowBatch& rows);
+  /// Updates `move_sources_` for the buffered rows from `first_row`.
+  void observe_moves(std::size_t first_row);
+  /// Tells the history which partitions receive rows of others, and which lose all rows.
+  void record_transfers();
   /// Updates `is_load_` and `is_ascending_` for the buffered rows from `first_row`.
   void observe_rows(std::size_t first_row);
   RowBuffer take_buffer();
@@ -87,6 +94,11 @@ class RowChanges {
   std::size_t open_partition_count_ = 0;
   /// Incomplete once they are too many for key locks.
   FoundRows found_rows_;
+  bool has_self_source_ = false;
+  /// For the next call of `insert_rows`: the index of each updated row, and its former partition.
+  std::vector<std::pair<std::size_t, std::uint32_t>> former_partitions_;
+  /// By the partition that updated rows have entered: the one that they left, unless it is several.
+  std::map<std::uint32_t, std::optional<std::uint32_t>> move_sources_;
   /// Of `lock_row`.
   absl::btree_set<std::uint32_t> locked_partitions_;
   std::size_t locked_row_count_ = 0;

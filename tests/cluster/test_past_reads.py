@@ -132,3 +132,17 @@ def test_positions_of_open_cursors_are_shared_and_charged(start_cluster):
         for index in range(40):
             writer.execute(f"DECLARE c{index} CURSOR FOR {query}")
         assert len(writer.execute("FETCH ALL FROM c39").fetchall()) == sum(range(33))
+
+
+def test_name_of_a_partition_in_a_dropped_schema_precedes_that_of_a_later_schema(cluster):
+    with cluster.connect(options="-c search_path=dropped_schema,kept_schema") as connection:
+        connection.execute(
+            """CREATE SCHEMA dropped_schema; CREATE SCHEMA kept_schema;
+            CREATE TABLE lines (id int) PARTITION BY LIST (id);
+            CREATE TABLE lines_1 PARTITION OF lines DEFAULT; INSERT INTO lines VALUES (1);
+            CREATE TABLE kept_schema.lines_1 AS SELECT 2 AS id"""
+        )
+        (lsn,) = connection.execute("SELECT fenceline_commit_lsn()").fetchone()
+        connection.execute("DROP SCHEMA dropped_schema CASCADE")
+        query = f"SELECT id FROM lines_1 FOR SYSTEM_VERSION AS OF {lsn}"
+        assert connection.execute(query).fetchall() == [(1,)]

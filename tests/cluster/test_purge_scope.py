@@ -393,3 +393,78 @@ def test_purge_is_counted_only_after_the_cache_files_are_deleted(start_cluster):
     os.remove(content)
     wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
     assert not path.exists()
+
+
+CREATE_MONTHS = f"""{CREATE_TABLES}
+    CREATE TABLE customers_2 PARTITION OF customers FOR VALUES IN (2);
+    CREATE TABLE customers_3 PARTITION OF customers FOR VALUES IN (3);"""
+DETACH = "ALTER TABLE customers DETACH PARTITION customers_{}"
+
+
+@pytest.mark.parametrize("purged_table", ["customers_2", "staging"])
+@pytest.mark.parametrize("separator", [";", "; COMMIT;"], ids=["one_transaction", "many"])
+@pytest.mark.parametrize(
+    "moves",
+    [
+        ["UPDATE customers SET month = 2 WHERE id = 1"],
+        ["UPDATE customers SET month = 3 WHERE id = 1", "UPDATE customers SET month = 2"],
+        ["UPDATE customers SET month = 3", "UPDATE customers SET month = 2"],
+        [
+            """MERGE INTO customers USING (SELECT 1) s ON id = 1
+            WHEN MATCHED THEN UPDATE SET month = 2"""
+        ],
+        ["INSERT INTO customers_2 SELECT 2, id, email FROM customers_1", "DELETE FROM customers_1"],
+    ],
+    ids=["update", "several_sources", "two_steps", "merge", "insert"],
+)
+def test_purge_follows_rows_between_partitions(writer, moves, separator, purged_table):
+    staged_lsn = commit(writer, f"{CREATE_MONTHS} INSERT INTO staging VALUES (1, 1), (1, 2)")
+    detached_lsn = commit(
+        writer, separator.join([EXCHANGE.format("customers"), *moves, DETACH.format(2)])
+    )
+    writer.execute("DELETE FROM customers; DELETE FROM customers_2")
+    writer.execute(f"ALTER TABLE {purged_table} PURGE HISTORY")
+    expect_purged(writer, "staging", staged_lsn)
+    expect_purged(writer, "customers_2", detached_lsn)
+
+
+@pytest.mark.parametrize(
+    ("change", "is_staging_purged"),
+    [
+        ("UPDATE customers SET month = 2 WHERE id = 1", True),
+        ("UPDATE customers SET id = id + 10", False),
+        ("INSERT INTO customers VALUES (2, 5) ON CONFLICT (month, id) DO UPDATE SET id = 6", False),
+    ],
+    ids=["move", "update", "upsert"],
+)
+def test_purge_spares_tables_that_no_moved_row_has_reached(writer, change, is_staging_purged):
+    staged_lsn = commit(writer, f"{CREATE_MONTHS} INSERT INTO staging VALUES (1, 1), (1, 2)")
+    writer.execute(f"{EXCHANGE.format('customers')}; INSERT INTO customers VALUES (2, 5)")
+    writer.execute(change)
+    writer.execute(DETACH.format(2))
+    detached_lsn = commit(writer, DETACH.format(1))
+    writer.execute("DELETE FROM customers_1; DELETE FROM customers_2")
+    writer.execute("ALTER TABLE customers_2 PURGE HISTORY")
+    assert count_past_rows(writer, "customers_1", detached_lsn) == (1 if is_staging_purged else 2)
+    if is_staging_purged:
+        expect_purged(writer, "staging", staged_lsn)
+    else:
+        assert count_past_rows(writer, "staging", staged_lsn) == 2
+
+
+@pytest.mark.parametrize("partition_count", [0, 400], ids=["one_page", "several_pages"])
+@pytest.mark.parametrize("drop", ["DROP TABLE customers", "DROP SCHEMA {} CASCADE"])
+def test_purge_names_the_dropped_table_of_a_partition(writer, drop, partition_count):
+    additions = "".join(
+        f"ALTER TABLE customers ADD PARTITION p{month} FOR VALUES IN ({month});"
+        for month in range(2, 2 + partition_count)
+    )
+    lsn = commit(writer, f"{CREATE_TABLES} {additions} INSERT INTO customers VALUES (1, 1)")
+    writer.execute(drop.format(writer.schema))
+    with expect_error("42809") as raised:
+        writer.execute("ALTER TABLE IF EXISTS customers_1 PURGE HISTORY")
+    assert 'table "customers"' in str(raised.value)
+    assert count_past_rows(writer, "customers_1", lsn) == 1
+    writer.execute("ALTER TABLE IF EXISTS customers PURGE HISTORY")
+    expect_purged(writer, "customers", lsn)
+    writer.execute("ALTER TABLE IF EXISTS customers_1 PURGE HISTORY")

@@ -121,14 +121,15 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
   CO_RETURN_IF_ERROR(
       co_await load_past_tables(context, environment.planner, statement.as_of, no_parameters));
   const TableName past_name{statement.name.schema, statement.name.name, statement.as_of};
-  CO_ASSIGN_OR_RETURN(const TableEntry* const entry, resolve_table(context, past_name));
   CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context, past_name));
   if (parent) {
     co_return make_error(
-        ErrorCode::kWrongObjectType,
+        find_table(context, past_name) != nullptr ? ErrorCode::kWrongObjectType
+                                                  : ErrorCode::kUndefinedTable,
         "\"{0}\" was a partition at that position; use RESTORE TABLE {1} PARTITION {0}",
         statement.name.name, parent->name);
   }
+  CO_ASSIGN_OR_RETURN(const TableEntry* const entry, resolve_table(context, past_name));
   const CatalogSnapshot& past_snapshot = *context.past_tables->find_snapshot(past_name);
   const Lsn lsn = past_snapshot.get_lsn();
   CO_ASSIGN_OR_RETURN(const TableState past, co_await load_owned_version(context, *entry));
@@ -186,9 +187,7 @@ Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
       co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", statement.name);
   }
   PurgeRequest request;
-  for (const std::string& schema : statement.name.schema.empty()
-                                       ? get_search_schemas(context)
-                                       : std::vector{statement.name.schema}) {
+  for (const std::string& schema : list_candidate_schemas(context, statement.name)) {
     const QualifiedName name{schema, statement.name.name};
     if (!is_system_schema(schema) && !std::ranges::contains(request.names, name))
       request.names.push_back(name);

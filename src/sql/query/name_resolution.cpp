@@ -51,6 +51,15 @@ std::vector<std::string> get_search_schemas(const StatementContext& context) {
   return schemas;
 }
 
+std::vector<std::string> list_candidate_schemas(const StatementContext& context,
+                                                const TableName& name) {
+  if (!name.schema.empty()) return {name.schema};
+  std::vector<std::string> schemas;
+  for (const std::string& item : context.settings->search_path)
+    schemas.push_back(expand_schema(context, item));
+  return schemas;
+}
+
 const TableEntry* find_relation(const StatementContext& context, const TableName& name) {
   const CatalogSnapshot* past = find_past_snapshot(context, name);
   if (past == nullptr) return name.as_of.empty() ? search_schemas(context, name, nullptr) : nullptr;

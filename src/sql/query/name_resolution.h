@@ -20,6 +20,11 @@ bool is_system_schema(std::string_view schema);
 /// Returns the schemas of search_path that exist, except for system schemas.
 std::vector<std::string> get_search_schemas(const StatementContext& context);
 
+/// Returns the schemas in which `name` is searched. They need not exist, because the history has
+/// the tables of dropped ones.
+std::vector<std::string> list_candidate_schemas(const StatementContext& context,
+                                                const TableName& name);
+
 /// Returns the table that has `name` or has an index of that name, or null.
 const TableEntry* find_relation(const StatementContext& context, const TableName& name);
 bool resolves_to_table(const StatementContext& context, const TableName& name, TableId table);

@@ -5,6 +5,7 @@
 
 #include "schema/text_format.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/system_definition.h"
 
 namespace fenceline {
 namespace {
@@ -37,8 +38,8 @@ std::string format_condition(const Partition& partition, const DataType& type) {
 std::vector<TableName> list_possible_parents(const StatementContext& context,
                                              const TableName& name) {
   std::vector<TableName> parents;
-  for (const std::string& schema :
-       name.schema.empty() ? get_search_schemas(context) : std::vector{name.schema}) {
+  for (const std::string& schema : list_candidate_schemas(context, name)) {
+    if (name.as_of.empty() && !context.authorization->system->schemas.contains(schema)) continue;
     TableName parent = name;
     parent.schema = schema;
     // In the past, a partition of that name precedes a table that has only taken it since.

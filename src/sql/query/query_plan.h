@@ -31,6 +31,8 @@ struct TableDependency {
   std::uint8_t privileges = kSelectPrivilege;
   /// The role that needs them instead of the current one, because its view reads the table.
   std::optional<UserId> view_owner;
+  /// Whether it is a FROM item, unlike the target of a row change.
+  bool is_from_item = false;
 };
 
 /// The memory of the values of a statement's parameters.

@@ -15,13 +15,6 @@ constexpr std::int64_t kRangeFactor = 8;
 constexpr std::int64_t kMinRangeCount = 4096;
 constexpr std::int64_t kMaxRangeSize = 1 << 23;
 
-/// Whether the sequence returns a value again after a move from `source` to `target`.
-bool is_rewind(const SequenceDefinition& sequence, SequencePosition source,
-               SequencePosition target) {
-  if (source.value == target.value) return source.is_called && !target.is_called;
-  return (target.value < source.value) == (sequence.increment > 0);
-}
-
 }  // namespace
 
 SequenceAllocator::Counter& SequenceAllocator::get_counter(const SequenceDefinition& sequence) {
@@ -133,9 +126,10 @@ Task<Status> SequenceAllocator::commit_write(const Counter& initial, const Named
   const SequencePosition start =
       position.value_or(is_own_position && !is_extension ? initial.position : locked.position);
   const SequencePosition former = is_own_position ? initial.position : locked.position;
-  if (position && is_rewind(sequence.definition, former, *position)) {
-    transaction->get_recorder().record_rewind(
-        {sequence.definition.counter_id, former.value, former.is_called});
+  if (position) {
+    transaction->get_recorder().record_rewind({sequence.definition.counter_id, former.value,
+                                               former.is_called, position->value,
+                                               position->is_called});
   }
   SequenceRange range{0, start};
   if (!position) {

@@ -85,7 +85,8 @@ void check_grouping_sets(const Scope& scope);
 /// Appends the names of `items` to `tables`. `outer` is the scope around the query.
 std::vector<const BoundFrom*> bind_from(std::span<const FromItem> items, Scope& outer,
                                         ScopeTables& tables);
-const Relation* resolve_relation(Binder& binder, const FromItem& item, RelationUse use);
+const Relation* resolve_relation(Binder& binder, const FromItem& item, RelationUse use,
+                                 bool is_from_item = false);
 /// Returns a table whose columns are those of `source`, with the names and types of `columns`.
 ScopeTable* make_table(Binder& binder, SourceId source, std::span<const BoundOutput> columns);
 /// As above, for `relation` under the name of `item`.

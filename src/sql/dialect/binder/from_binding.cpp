@@ -79,7 +79,8 @@ Result<Relation> resolve_name(Binder& binder, const FromItem& item, RelationUse 
 }
 
 BoundItem bind_relation(const FromItem& item, Binder& binder) {
-  const Relation* relation = resolve_relation(binder, item, RelationUse::kSelect);
+  const Relation* relation =
+      resolve_relation(binder, item, RelationUse::kSelect, /*is_from_item=*/true);
   BoundItem result{};
   if (relation->view_query.empty()) {
     result.from = binder.arena.create_object(
@@ -295,12 +296,14 @@ std::vector<const BoundFrom*> bind_from(std::span<const FromItem> items, Scope& 
   return from;
 }
 
-const Relation* resolve_relation(Binder& binder, const FromItem& item, RelationUse use) {
+const Relation* resolve_relation(Binder& binder, const FromItem& item, RelationUse use,
+                                 bool is_from_item) {
   const auto resolved = binder.resolved_relations.find({&item, use});
   if (resolved != binder.resolved_relations.end()) return resolved->second;
   Result<Relation> result = resolve_name(binder, item, use);
   if (!result) result.error().position = item.position;
   Relation* relation = binder.arena.create_object(get_or_throw(std::move(result)));
+  if (relation->table) relation->table->is_from_item = is_from_item;
   // In PostgreSQL, ONLY excludes the partitions, and so every row.
   if (item.has_only_keyword && relation->table &&
       relation->table->definition->partition_method != PartitionMethod::kNone) {

@@ -1,5 +1,7 @@
 #include "sql/engine/write/row_modification.h"
 
+#include <algorithm>
+
 #include "sql/dialect/check_constraints.h"
 #include "sql/dialect/foreign_keys/reference_recorder.h"
 #include "sql/engine/buffered_stream.h"
@@ -63,7 +65,15 @@ class ModificationRun {
                  description.conflicting_rows ? RowDependency::kTargetTable
                  : plan.is_blind_insert()     ? RowDependency::kNoTable
                                               : RowDependency::kOtherTables),
-        references_(transaction_, table) {}
+        references_(transaction_, table) {
+    const bool inserts_rows =
+        plan.get_kind() == QueryKind::kInsert || plan.get_kind() == QueryKind::kMerge;
+    const auto is_self_source = [&](const TableDependency& source) {
+      return source.is_from_item && source.id == table.entry.id;
+    };
+    if (inserts_rows && std::ranges::any_of(plan.get_table_dependencies(), is_self_source))
+      changes_.set_self_source();
+  }
 
   Task<Result<std::unique_ptr<RowStream>>> apply_changes(RowStream& source) {
     if (description_.is_row_local) {
