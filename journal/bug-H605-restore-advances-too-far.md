@@ -1,19 +1,20 @@
 # H605: RESTORE advances an unrelated sequence, or past a corrected setval
 
-- State: partly fixed
-- Test: `tests/cluster/test_restore_meaning.py::test_restore_does_not_take_the_sequence_of_another_table`
+- State: fixed
+- Test: `tests/cluster/test_restore_meaning.py::test_restore_skips_a_set_position_only_if_rows_can_have_it`
 
 **Found by** a model-run test.
 
 **Symptom.** A wrong default stayed, and its sequence jumped. A corrected `setval` to the limit exhausted a
 sequence.
 
-**Cause.** Any sequence of today's default counted as the successor, and each position that `setval` leaves
-counts as used.
+**Cause.** Any sequence of today's default counted as the successor, and each position that `setval` leaves counted
+as used.
 
-**Fix.** Only a sequence that is newer than the restored position can be the successor.
+**Fix.** Only a sequence that is newer than the restored position can be the successor. Each `setval` records both
+of its positions. One that no `nextval` has followed counts only if the table was written before its correction,
+and never at the sequence's limit.
 
-**Open.** A restore still skips to a position that only `setval` had reached, because rows with explicit IDs
-can have the values below it. Another `setval` corrects that.
+**Rejected.** Ignoring every such position repeats explicit IDs after a load, its `setval` and a wrong `setval`.
 
-**Cost.** None.
+**Cost.** About 40 bytes in the commit of a `setval`.

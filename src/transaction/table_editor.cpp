@@ -23,6 +23,12 @@ constexpr std::size_t kMaxIndexCount = 1000;
 /// Rewriting a block repeats the value in memory for each of its rows.
 constexpr std::size_t kMaxInitialValueSize = 1024;
 
+bool has_constraint_without_index(const TableDefinition& table, std::string_view name) {
+  return std::ranges::contains(table.checks, name, &CheckDefinition::name) ||
+         std::ranges::contains(table.foreign_keys, name, &ForeignKeyDefinition::name) ||
+         std::ranges::contains(table.columns, name, &ColumnDefinition::not_null_name);
+}
+
 }  // namespace
 
 std::string make_object_name(std::string_view table, std::string_view columns,
@@ -160,6 +166,8 @@ Task<Result<std::string>> TableEditor::reserve_name(std::string name, std::strin
     CO_RETURN_IF_ERROR(transaction_.check_interrupts());
     QualifiedName candidate{entry_.name.schema, name};
     if (name.empty()) candidate.name = make_object_name(entry_.name.name, columns, label, attempt);
+    // A key has the name of its index.
+    if (name.empty() && has_constraint_without_index(definition_, candidate.name)) continue;
     CO_ASSIGN_OR_RETURN(const bool is_unused, co_await transaction_.lock_unused_name(candidate));
     const bool is_own_name =
         candidate == entry_.name || candidate.name == definition_.primary_key_name ||

@@ -13,10 +13,10 @@ pytestmark = pytest.mark.emulator
 
 
 @pytest.fixture
-def admin(tmp_path):
+def admin(request, tmp_path):
     """`past` selects the position before the last changes of release 3."""
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
-        restore_fixture("release_3", store)
+        restore_fixture(getattr(request, "param", "release_3"), store)
         with start_candidate(store, tmp_path / "server") as server:
             server.wait_until_ready()
             wait_until(lambda: "role=primary" in server.read_log())
@@ -48,3 +48,13 @@ def test_purge_reaches_the_source_of_a_transfer(admin, table, source):
     with expect_error("22023"):
         admin.execute(f"SELECT * FROM {source} {admin.past}")
     assert admin.execute(f"SELECT count(*) FROM credits {admin.past}").fetchone() == (40,)
+
+
+@pytest.mark.parametrize("admin", ["release_3_keys"], indirect=True)
+def test_partition_is_restored_across_a_new_key(admin):
+    admin.execute(f"RESTORE TABLE keyed PARTITION m2 {admin.past}")
+    assert admin.execute("SELECT sum(amount) FROM keyed").fetchone() == (200,)
+    with expect_error("23505"):
+        admin.execute("INSERT INTO keyed VALUES (2, 1, 0)")
+    with expect_error("42804"):
+        admin.execute(f"RESTORE TABLE rewritten PARTITION m2 {admin.past}")

@@ -356,10 +356,55 @@ def test_expression_that_names_a_recreated_enum_is_validated(writer, columns, pa
     writer.execute(script.format("'draft', 'paid'"))
 
 
-@pytest.mark.xfail(reason="H605: a position of setval() counts as used", strict=True)
 def test_restore_ignores_a_position_that_only_setval_has_reached(writer):
     past = commit(writer, CREATE_LINES.format(SERIAL))
     writer.execute("SELECT setval('lines_id_seq', 2147483647)")
     writer.execute("SELECT setval('lines_id_seq', 3)")
     writer.execute(f"RESTORE TABLE lines {past}")
     assert insert_ids(writer) == {4, 5, 6}
+
+
+@pytest.mark.parametrize("partition", ["", "PARTITION p1"])
+@pytest.mark.parametrize(
+    ("job", "first_id"),
+    [
+        (["SELECT setval('lines_id_seq', 500)"], 4),
+        (["UPDATE lines SET amount = 0", "SELECT setval('lines_id_seq', 2147483647)"], 4),
+        (["SELECT setval('lines_id_seq', 500)", "SELECT nextval('lines_id_seq')"], 502),
+        (["INSERT INTO lines VALUES (2, 500)", "SELECT setval('lines_id_seq', 500)"], 501),
+    ],
+    ids=["unused", "exhausted", "used", "explicit_ids"],
+)
+def test_restore_skips_a_set_position_only_if_rows_can_have_it(writer, job, first_id, partition):
+    past = commit(writer, CREATE_LINES.format(SERIAL))
+    for statement in [*job, "SELECT setval('lines_id_seq', 1)"]:
+        writer.execute(statement)
+    writer.execute(f"RESTORE TABLE lines {partition} {past}")
+    assert insert_ids(writer, 1) == {first_id}
+
+
+def test_key_of_a_clone_does_not_take_the_name_of_a_check(writer):
+    past = commit(writer, "CREATE TABLE t (id int PRIMARY KEY CONSTRAINT u_pkey CHECK (id > 0))")
+    writer.execute(f"RESTORE TABLE t {past} INTO u")
+    query = (
+        "SELECT count(*) FROM pg_constraint WHERE conrelid = 'u'::regclass AND conname = 'u_pkey'"
+    )
+    assert fetch_value(writer, query) == 1
+
+
+def test_identity_sequence_gets_the_restored_type_of_its_column(writer):
+    past = commit(writer, CREATE_LINES.format(IDENTITY))
+    writer.execute("ALTER TABLE lines ALTER id TYPE smallint")
+    writer.execute(f"RESTORE TABLE lines {past}")
+    writer.execute("SELECT setval('lines_id_seq', 32767)")
+    assert insert_ids(writer, 1) == {32768}
+
+
+def test_restore_of_a_partition_table_names_its_parent(writer):
+    past = commit(
+        writer,
+        "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE t_1 PARTITION OF t DEFAULT",
+    )
+    with expect_error("42P01") as raised:
+        writer.execute(f"RESTORE TABLE t_1 {past}")
+    assert "RESTORE TABLE t PARTITION t_1" in str(raised.value)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/catalog.h"
 #include "history/history_reader.h"
 #include "history/history_service.h"
 #include "sql/query/name_resolution.h"
@@ -15,6 +16,56 @@ bool has_retyped_column(const TableDefinition& table, const TableDefinition& pas
     const auto column = std::ranges::find(table.columns, former.id, &ColumnDefinition::id);
     return column != table.columns.end() && !column->type.enum_type && column->type != former.type;
   });
+}
+
+/// An ALTER TABLE of release 3.
+struct UnrecordedChange {
+  Lsn lsn;
+  TableId table;
+  /// Those whose manifests it has changed. Empty if the table had no rows.
+  std::vector<std::string> partition_names;
+};
+
+/// Returns null if the version is not readable.
+Task<Result<std::shared_ptr<const TableVersion>>> load_past_version(const StatementContext& context,
+                                                                    TableId table, Lsn lsn) {
+  CO_ASSIGN_OR_RETURN(const auto snapshot, co_await context.history->load_snapshot(
+                                               lsn, context.settings->replay_timeout,
+                                               *context.interruption, context.memory));
+  const TableEntry* entry = snapshot->find_table(table);
+  if (entry == nullptr || context.catalog->get_history()->is_purged(table, lsn)) co_return nullptr;
+  co_return co_await context.catalog->load_table(*entry, context.interruption.get());
+}
+
+Task<Result<std::vector<ObjectId>>> list_block_ids(const StatementContext& context,
+                                                   const TableVersion& table,
+                                                   std::string_view partition_name) {
+  std::vector<ObjectId> ids;
+  const std::optional<std::size_t> index = table.partitions.find_by_name(partition_name);
+  if (!index) co_return ids;
+  const ManifestEntries manifests = table.partitions.get_view(*index).content.list_manifests();
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<ManifestBlock> blocks,
+      co_await load_manifest_blocks(context.transaction->get_writer_services().cache, manifests));
+  for (const ManifestBlock& stored : blocks) ids.push_back(stored.block.object.id);
+  co_return ids;
+}
+
+/// The index of a key also changes the manifests, but keeps the blocks.
+Task<Result<bool>> may_have_rewritten(const StatementContext& context,
+                                      const UnrecordedChange& change) {
+  if (change.partition_names.empty()) co_return true;
+  CO_ASSIGN_OR_RETURN(const auto before,
+                      co_await load_past_version(context, change.table, Lsn{change.lsn.value - 1}));
+  CO_ASSIGN_OR_RETURN(const auto after,
+                      co_await load_past_version(context, change.table, change.lsn));
+  if (!before || !after) co_return true;
+  for (const std::string& name : change.partition_names) {
+    CO_ASSIGN_OR_RETURN(const auto former_ids, co_await list_block_ids(context, *before, name));
+    CO_ASSIGN_OR_RETURN(const auto ids, co_await list_block_ids(context, *after, name));
+    if (ids != former_ids) co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -76,21 +127,35 @@ Task<Status> check_unrecorded_rewrites(const StatementContext& context, const Ta
     if (operation.partition_name().empty()) return operation.rows_before() == 0 && is_retyped;
     return operation.rows_before() > 0 && operation.rows_after() > 0;
   };
-  std::optional<Lsn> rewrite_lsn;
+  std::vector<UnrecordedChange> changes;
   CommitScan scan{lsn.get_next()};
   scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+    if (commit.description().format_version() != 0) return false;
     for (const proto::TransactionDescription& transaction : commit.description().transactions()) {
-      if (commit.description().format_version() != 0) return false;
-      if (std::ranges::any_of(transaction.operations(), may_rewrite)) rewrite_lsn = {commit.lsn()};
+      for (const proto::HistoryOperation& operation : transaction.operations()) {
+        if (!may_rewrite(operation)) continue;
+        const UnrecordedChange change{Lsn{commit.lsn()}, TableId{operation.table_id()}};
+        if (changes.empty() || changes.back().lsn != change.lsn ||
+            changes.back().table != change.table) {
+          changes.push_back(change);
+        }
+        if (!operation.partition_name().empty())
+          changes.back().partition_names.push_back(operation.partition_name());
+      }
     }
-    return !rewrite_lsn;
+    return true;
   };
   CO_RETURN_IF_ERROR(co_await context.history->scan_commits(scan, *context.interruption));
-  if (!rewrite_lsn) co_return Status();
-  co_return make_error(ErrorCode::kDatatypeMismatch,
-                       "cannot restore: the ALTER TABLE at lsn={} may have recomputed a column of "
-                       "table \"{}\"; restore the whole table, or the partition INTO another one",
-                       *rewrite_lsn, table.get_name().name);
+  for (const UnrecordedChange& change : changes) {
+    CO_ASSIGN_OR_RETURN(const bool is_rewrite, co_await may_have_rewritten(context, change));
+    if (!is_rewrite) continue;
+    co_return make_error(
+        ErrorCode::kDatatypeMismatch,
+        "cannot restore: the ALTER TABLE at lsn={} may have recomputed a column of "
+        "table \"{}\"; restore the whole table, or the partition INTO another one",
+        change.lsn, table.get_name().name);
+  }
+  co_return Status();
 }
 
 }  // namespace fenceline::ddl

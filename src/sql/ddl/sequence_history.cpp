@@ -8,6 +8,21 @@
 #include "log/log_format.h"
 
 namespace fenceline::ddl {
+namespace {
+
+bool may_write_rows(const proto::HistoryCommit& commit, const std::set<TableId>& tables) {
+  for (const proto::TransactionDescription& transaction : commit.description().transactions()) {
+    for (const proto::HistoryOperation& operation : transaction.operations()) {
+      if (tables.contains(TableId{operation.table_id()}) && operation.rows_after() > 0 &&
+          operation.operation() != "DELETE" && operation.operation() != "MAINTENANCE") {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 Int128 get_next_value(const SequenceDefinition& sequence, SequencePosition position) {
   return Int128{position.value} + (position.is_called ? sequence.increment : 0);
@@ -19,7 +34,8 @@ bool precedes_value(const SequenceDefinition& sequence, Int128 left, Int128 righ
 
 Task<Result<SequenceHistory>> SequenceHistory::load_changes(const StatementContext& context,
                                                             const CatalogSnapshot& past_snapshot,
-                                                            std::span<const TableEntry> sequences) {
+                                                            std::span<const TableEntry> sequences,
+                                                            std::set<TableId> tables) {
   SequenceHistory history(past_snapshot);
   if (sequences.empty()) co_return history;
   const auto is_relevant = [&](const proto::TableChange& change) {
@@ -29,12 +45,20 @@ Task<Result<SequenceHistory>> SequenceHistory::load_changes(const StatementConte
     });
   };
   Status status;
+  bool has_writes = false;
+  std::map<std::string, std::optional<SequencePosition>> set_positions;
   CommitScan scan{past_snapshot.get_lsn().get_next()};
   scan.visit_commit = [&](const proto::HistoryCommit& commit) {
     history.has_unrecorded_rewinds_ |= commit.description().format_version() == 0;
-    for (const proto::CounterRewind& rewind : commit.description().rewinds())
-      history.rewinds_.emplace(rewind.counter_id(),
-                               SequencePosition{rewind.value(), rewind.is_called()});
+    has_writes = has_writes || may_write_rows(commit, tables);
+    for (const proto::CounterRewind& rewind : commit.description().rewinds()) {
+      const SequencePosition position{rewind.value(), rewind.is_called()};
+      std::optional<SequencePosition>& set_position = set_positions[rewind.counter_id()];
+      history.former_positions_.emplace(
+          rewind.counter_id(), FormerPosition{position, set_position == position, has_writes});
+      set_position.reset();
+      if (rewind.has_new_value()) set_position = {rewind.new_value(), rewind.is_new_value_called()};
+    }
     for (const proto::TableChange& change : commit.undo_changes()) {
       if (!status || !change.has_new_entry() || !is_relevant(change)) continue;
       status = decode_change(change).transform([&](const TableChange& decoded) {
@@ -86,8 +110,12 @@ Task<Result<std::optional<Int128>>> SequenceHistory::find_unused_value(
       CO_ASSIGN_OR_RETURN(positions.emplace_back(),
                           co_await read_counter(context, sequence, *past_snapshot_));
     }
-    for (auto [rewind, end] = rewinds_.equal_range(counter_id); rewind != end; ++rewind)
-      positions.push_back(rewind->second);
+    for (auto [entry, end] = former_positions_.equal_range(counter_id); entry != end; ++entry) {
+      const auto& [position, is_set, follows_writes] = entry->second;
+      const Int128 value = get_next_value(sequence, position);
+      const bool is_exhausted = value < sequence.minimum || value > sequence.maximum;
+      if (!is_set || (follows_writes && !is_exhausted)) positions.push_back(position);
+    }
   }
   std::optional<Int128> unused_value;
   for (const SequencePosition position : positions) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "catalog/catalog_snapshot.h"
@@ -14,9 +15,11 @@ namespace fenceline::ddl {
 class SequenceHistory {
  public:
   /// Reads the commits after `past_snapshot`, which must outlive the result, for `sequences`.
+  /// `tables` are those whose rows have their values.
   static Task<Result<SequenceHistory>> load_changes(const StatementContext& context,
                                                     const CatalogSnapshot& past_snapshot,
-                                                    std::span<const TableEntry> sequences);
+                                                    std::span<const TableEntry> sequences,
+                                                    std::set<TableId> tables);
 
   /// Returns the first value of `target` after all that `sources` have returned, and the dropped
   /// sequences of their names. It ignores the present position of the counter of `target`, and
@@ -26,6 +29,15 @@ class SequenceHistory {
                                                         std::span<const TableEntry> sources) const;
 
  private:
+  /// A position from which setval() has moved a counter.
+  struct FormerPosition {
+    SequencePosition position;
+    /// The preceding setval() had chosen it, and no nextval() has followed.
+    bool is_set = false;
+    /// The tables had been written by then, so they can have explicit values up to it.
+    bool follows_writes = false;
+  };
+
   explicit SequenceHistory(const CatalogSnapshot& past_snapshot) : past_snapshot_(&past_snapshot) {}
 
   /// Returns a definition for each counter ID.
@@ -34,8 +46,8 @@ class SequenceHistory {
 
   const CatalogSnapshot* past_snapshot_;
   std::vector<TableEntry> replaced_entries_;
-  /// By counter ID: the positions from which setval() has moved back.
-  std::multimap<std::string, SequencePosition> rewinds_;
+  /// By counter ID.
+  std::multimap<std::string, FormerPosition> former_positions_;
   /// Release 3 recorded none of those.
   bool has_unrecorded_rewinds_ = false;
 };

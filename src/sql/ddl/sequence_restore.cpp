@@ -135,8 +135,10 @@ class SequenceRestore {
       if (!sequence.is_owned) kept_sequences.push_back(*same);
       unassigned_.erase(same);
     }
-    CO_ASSIGN_OR_RETURN(const SequenceHistory history,
-                        co_await SequenceHistory::load_changes(context_, past_snapshot_, entries));
+    const std::set tables{table_.get_id(), past_.entry.id};
+    CO_ASSIGN_OR_RETURN(
+        const SequenceHistory history,
+        co_await SequenceHistory::load_changes(context_, past_snapshot_, entries, tables));
     std::map<std::string, std::string> new_names;
     for (const PastSequence& sequence : sequences) {
       CO_ASSIGN_OR_RETURN(const QualifiedName name, co_await restore_sequence(sequence, history));
@@ -299,7 +301,8 @@ class SequenceRestore {
       CO_RETURN_IF_ERROR(restart_counter(adopted, former.start, editor.get_name().name));
     }
     const bool is_narrower = describe_type(adopted.type).size < describe_type(former.type).size;
-    if (is_copy && (is_reversed || is_narrower)) {
+    // The sequence of an identity column follows the type of that column.
+    if ((is_copy && is_reversed) || (is_narrower && (is_copy || former.is_identity))) {
       if (is_narrower) adopted.type = former.type;
       adopted.minimum = std::min(adopted.minimum, former.minimum);
       adopted.maximum = std::max(adopted.maximum, former.maximum);
@@ -418,8 +421,9 @@ Task<Status> restore_partition_sequences(Environment& environment, const TableEd
     const TableEntry* entry = find_table_by_id(context, id);
     if (entry != nullptr && sources.try_emplace(id).second) entries.push_back(*entry);
   }
-  CO_ASSIGN_OR_RETURN(const SequenceHistory history,
-                      co_await SequenceHistory::load_changes(context, past_snapshot, entries));
+  const std::set tables{table.get_id(), past.entry.id};
+  CO_ASSIGN_OR_RETURN(const SequenceHistory history, co_await SequenceHistory::load_changes(
+                                                         context, past_snapshot, entries, tables));
   for (const auto& [id, replaced_entries] : sources)
     CO_RETURN_IF_ERROR(
         co_await skip_used_values(environment, history, table.get_id(), id, replaced_entries));
