@@ -156,10 +156,6 @@ DIFFERENT_SCRIPTS = {
         LIMIT 1; SELECT nextval('s')""",
     "G304": """CREATE TABLE t (code char(3) CHECK (code IN ('a', 'b')));
         ALTER TABLE t ALTER code TYPE varchar(3); INSERT INTO t VALUES ('a ') RETURNING code""",
-    "G305": """CREATE TABLE t (id int, note text); CREATE VIEW v AS SELECT to_json(t) FROM t;
-        ALTER TABLE t DROP note; TABLE v""",
-    "G306": """CREATE TYPE state AS ENUM (); CREATE VIEW v AS SELECT 'state'::regtype::text;
-        ALTER TYPE state RENAME TO status; TABLE v""",
 }
 
 

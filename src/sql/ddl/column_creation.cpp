@@ -2,6 +2,7 @@
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/ddl/type_uses.h"
 #include "sql/dialect/check_constraints.h"
+#include "sql/dialect/name_constants.h"
 #include "sql/query/user_types.h"
 
 namespace fenceline::ddl {
@@ -15,6 +16,7 @@ Task<Result<std::pair<std::string, Value>>> evaluate_default(Environment& enviro
   for (bool was_locked = false; !was_locked;) {
     CO_ASSIGN_OR_RETURN(stored, co_await planner.normalize_default(expression, type, context));
     CO_ASSIGN_OR_RETURN(stored, co_await qualify_sequence_names(context, stored));
+    CO_ASSIGN_OR_RETURN(stored, co_await qualify_type_constants(context, stored));
     CO_ASSIGN_OR_RETURN(was_locked, co_await lock_named_objects(context, stored));
   }
   if (stored.empty() || is_volatile_expression(stored))

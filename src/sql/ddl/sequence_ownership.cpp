@@ -1,6 +1,7 @@
 #include "sql/ddl/sequence_ownership.h"
 
 #include "common/concurrency.h"
+#include "sql/ddl/expression_locks.h"
 #include "sql/ddl/type_uses.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
@@ -68,6 +69,7 @@ Task<Status> drop_sequences(Environment& environment,
                             TableEditor* edited) {
   SequenceNames names;
   for (const auto& [id, sequence] : sequences) {
+    CO_RETURN_IF_ERROR(co_await lock_sequence_name(environment.context, sequence.entry.name));
     names.insert(quote_qualified_name(sequence.entry.name));
     environment.get_transaction().drop_table(id);
   }
@@ -180,6 +182,7 @@ Task<Status> drop_unused_sequences(Environment& environment, TableEditor& table,
 
 Task<Status> rename_sequence_in_defaults(Environment& environment, const QualifiedName& old_name,
                                          const QualifiedName& new_name) {
+  CO_RETURN_IF_ERROR(co_await lock_sequence_name(environment.context, old_name));
   const SequenceNames names{quote_qualified_name(old_name)};
   const DefaultChange rename = [&](const QualifiedName&, ColumnDefinition& column) {
     column.default_expression =

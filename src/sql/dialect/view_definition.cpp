@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "sql/dialect/binder/view_binding.h"
+#include "sql/dialect/name_constants.h"
 #include "sql/dialect/output_domains.h"
 #include "sql/dialect/stored_expression.h"
 #include "sql/query/name_resolution.h"
@@ -150,7 +151,23 @@ Result<ViewDefinition> make_view(const StatementContext& context, const BoundSta
         {quote_qualified_name(find_table_by_id(context, stored->id)->name), stored->definition});
     editor.replace_tokens(first, cursor.position, fmt::format("${}", view.sources.size()));
   }
+  for (const NameLiteral& literal : list_relation_arguments(statement.text)) {
+    const TableEntry* entry = find_named_relation(context, literal);
+    if (entry == nullptr) continue;
+    view.sources.push_back({entry->id});
+    relations.push_back({quote_qualified_name(entry->name)});
+    TokenCursor cursor = editor.make_cursor(
+        static_cast<std::uint32_t>(literal.text.data() - statement.text.data() + 1));
+    const Token* const first = cursor.position;
+    cursor.consume_string();
+    editor.replace_tokens(first, cursor.position, fmt::format("${}", view.sources.size()));
+  }
   view.query = editor.build_text();
+  for (const NameLiteral& literal : list_regtype_literals(statement.text)) {
+    const TableEntry* entry = find_named_type(context, literal);
+    if (entry != nullptr && !std::ranges::contains(view.types, entry->id))
+      view.types.push_back(entry->id);
+  }
   for (const dialect::TypeReference& type : statement.user_types) {
     if (type.name_size != 0 && !std::ranges::contains(view.types, type.relation.id))
       view.types.push_back(type.relation.id);
@@ -177,6 +194,8 @@ Task<Result<TableDefinition>> define_view(StatementContext context, std::string 
   // Each execution would resolve the name.
   if (count_regclass_literals(query) > 0) co_return make_unsupported_error("a regclass constant");
   CO_ASSIGN_OR_RETURN(query, expand_table_commands(query));
+  CO_ASSIGN_OR_RETURN(query, co_await qualify_relation_constants(context, query));
+  CO_ASSIGN_OR_RETURN(query, co_await qualify_type_constants(context, query));
   CO_ASSIGN_OR_RETURN(BoundStatementPointer statement, co_await bind_text(context, query));
   if (statement->query == nullptr || statement->explain_mode != ExplainMode::kNone)
     co_return make_error(ErrorCode::kSyntaxError, "the statement of a view must be a query");

@@ -1,5 +1,6 @@
 #include "sql/query/user_types.h"
 
+#include "sql/query/regclass_literals.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/token_cursor.h"
 
@@ -70,7 +71,17 @@ std::string replace_type_names(std::string_view expression,
     text.append(copied_end, first->text.begin()).append(quote_qualified_name(new_name));
     copied_end = cursor.position[-1].text.end();
   }
-  return text.append(copied_end, expression.end());
+  text.append(copied_end, expression.end());
+  return replace_name_literals(
+      text, list_regtype_literals(text),
+      [&](const NameLiteral& literal) -> std::optional<std::string> {
+        const std::optional<TypeSyntax> syntax = parse_type_literal(literal);
+        if (!syntax || syntax->schema.empty()) return std::nullopt;
+        const QualifiedName old_name{syntax->schema, syntax->name};
+        const QualifiedName new_name = rename(old_name);
+        if (new_name == old_name) return std::nullopt;
+        return quote_qualified_name(new_name) + (syntax->is_array ? "[]" : "");
+      });
 }
 
 std::string replace_type_name(std::string_view expression, const QualifiedName& old_name,

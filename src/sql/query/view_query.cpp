@@ -7,6 +7,7 @@
 #include <map>
 
 #include "sql/query/lexer.h"
+#include "sql/query/regclass_literals.h"
 #include "sql/query/setting_values.h"
 #include "sql/query/token_cursor.h"
 
@@ -94,11 +95,8 @@ std::string format_former_columns(const ViewSource& source, const SourceRelation
   std::vector<std::string> outputs;
   const std::vector<ColumnDefinition>& columns = relation.definition->columns;
   for (const ColumnDefinition& former : source.columns) {
-    std::string value = "NULL";
-    if (std::ranges::contains(source.read_columns, former.id)) {
-      const auto column = std::ranges::find(columns, former.id, &ColumnDefinition::id);
-      value = quote_identifier(column != columns.end() ? column->name : former.name);
-    }
+    const auto column = std::ranges::find(columns, former.id, &ColumnDefinition::id);
+    const std::string value = column != columns.end() ? quote_identifier(column->name) : "NULL";
     const std::string name = quote_identifier(former.name);
     outputs.push_back(value == name ? name : fmt::format("{} AS {}", value, name));
   }
@@ -124,6 +122,11 @@ std::string format_view_query(const ViewDefinition& view,
     }
     const ViewSource& source = view.sources[number - 1];
     const SourceRelation& relation = relations[number - 1];
+    if (source.alias.empty()) {
+      text.append(std::exchange(copied_end, token.text.end()), token.text.begin());
+      text += quote_name_literal(relation.name);
+      continue;
+    }
     const bool needs_subquery =
         join_inputs.contains(&token) &&
         !std::ranges::equal(source.columns, relation.definition->columns, {}, &ColumnDefinition::id,

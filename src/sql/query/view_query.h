@@ -15,7 +15,8 @@ struct SourceRelation {
   std::shared_ptr<const TableDefinition> definition;
 };
 
-/// Returns the query of `view`. `relations` correspond to its sources.
+/// Returns the query of `view`. `relations` correspond to its sources. A source without an alias is
+/// a string with the relation's name.
 std::string format_view_query(const ViewDefinition& view,
                               std::span<const SourceRelation> relations);
 

@@ -96,6 +96,10 @@ Bound make_whole_row(Scope& scope, Scope& owner, const ScopeTable& table, std::u
   Binder& binder = scope.binder;
   BoundList arguments{table.is_nullable ? nullptr
                                         : binder.create_constant(kBooleanType, std::int64_t{1})};
+  // The whole row of a stored relation has the columns of each execution, so a view needs none.
+  std::optional<decltype(RecordedNames::read_columns)> read_columns;
+  if (binder.names != nullptr && table.relation != nullptr)
+    read_columns = std::exchange(binder.names->read_columns, {});
   for (const auto& [index, column] : std::views::enumerate(table.columns)) {
     const Bound value = scope.use_column(owner, column, position);
     if (value->kind == BoundKind::kGroupKey && value->source == owner.query->source &&
@@ -108,6 +112,7 @@ Bound make_whole_row(Scope& scope, Scope& owner, const ScopeTable& table, std::u
     if (arguments[0] == nullptr && column.is_in_primary_key)
       arguments[0] = binder.create_node(BoundKind::kIs, kBooleanType, {&value, 1}, "NOT NULL");
   }
+  if (read_columns) binder.names->read_columns = *std::move(read_columns);
   if (arguments[0] == nullptr) {
     throw_unsupported("a whole row without a primary key on the nullable side of an outer join",
                       position);
