@@ -19,6 +19,4 @@ Conversions for which PostgreSQL has mixed operators, such as `integer` to `bigi
 differ from that of a new staging table, so that each exchange would read the rows.
 
 **Cost.** A change for which the casts leave no operator, such as an enum to `text` under `CHECK (state < 'closed')`,
-now fails with 42883, as in PostgreSQL. A literal that `BETWEEN` reads as two types makes it fail with 0A000. After
-`char(n)` becomes `varchar`, an `IN` list no longer ignores trailing spaces of the column, which PostgreSQL's `= ANY`
-still does.
+now fails with 42883, as in PostgreSQL. A literal that `BETWEEN` reads as two types makes it fail with 0A000.

@@ -1,7 +1,16 @@
-# G304: An IN list in a CHECK changes its meaning with char(n)
+# G304: An IN list in a CHECK changed its meaning with char(n)
 
-Found by a model-run test. After a type change from or to `char(n)`, an `IN` list in a `CHECK` treats trailing spaces unlike PostgreSQL.
+- State: fixed
+- Test: `tests/cluster/test_statements.py::test_script_matches_postgres[converted_checks]`
 
-**Cause.** Probably that the fix of F404 does not keep the comparison of `char(n)` in such a list.
+**Found by** a model-run test.
 
-**Open.** No fix has been tried. `tests/faults/test_open_bugs.py` has its expected failure.
+**Symptom.** After a type change from or to `char(n)`, an `IN` list in a `CHECK` treated trailing spaces unlike
+PostgreSQL.
+
+**Cause.** The fix of F404 wrote casts for the items, but `IN` converts its items to the type of its operand again.
+
+**Fix.** Where the casts are written, a list of strings becomes what PostgreSQL stores: `= ANY (ARRAY[...])` for the
+constants, and a comparison for each other item. 120 combinations of four types and ten conditions equal PostgreSQL.
+
+**Cost.** The catalog shows such a constraint with `ANY`, as PostgreSQL does.

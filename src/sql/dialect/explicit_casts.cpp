@@ -1,9 +1,12 @@
 #include "sql/dialect/explicit_casts.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
 
+#include "sql/dialect/binder/type_rules.h"
 #include "sql/dialect/binder/view_binding.h"
 #include "sql/dialect/stored_expression.h"
 #include "sql/query/sequence_access.h"
@@ -12,6 +15,7 @@ namespace fenceline {
 namespace {
 
 using dialect::Expression;
+using dialect::ExpressionKind;
 
 /// Adds the type of each column reference, by its position.
 void collect_column_types(dialect::Bound node, std::map<std::uint32_t, DataType>& types) {
@@ -39,34 +43,101 @@ std::set<std::uint32_t> find_lost_conversions(const dialect::BoundStatement& for
   return positions;
 }
 
+bool reads_column(const Expression& node) {
+  return node.kind == ExpressionKind::kColumn || std::ranges::any_of(node.arguments, reads_column);
+}
+
 class CastWriter {
  public:
   /// `casts` has the target for each position in `text`.
   CastWriter(std::string_view text, std::map<std::uint32_t, DataType> casts)
       : text_(text), casts_(std::move(casts)) {}
 
-  std::string write_casts(const Expression& root) {
-    visit_expression(root);
+  /// Returns the text from `begin` to `end`, which contains `root`, with the casts.
+  std::string write_casts(const Expression& root, std::size_t begin, std::size_t end) {
+    Edits edits;
+    visit_expression(root, edits);
     std::string result;
-    std::size_t copied_size = 0;
-    for (const auto& [offset, insertion] : insertions_) {
-      result.append(text_.substr(copied_size, offset - copied_size)).append(insertion);
-      copied_size = offset;
+    for (const auto& [offset, edit] : edits) {
+      result.append(text_.substr(begin, offset - begin)).append(edit.insertion);
+      begin = offset + edit.deleted_size;
     }
-    return result.append(text_.substr(copied_size));
+    return result.append(text_.substr(begin, end - begin));
   }
 
  private:
+  struct Edit {
+    std::string insertion;
+    std::size_t deleted_size = 0;
+  };
+  /// By offset in `text_`.
+  using Edits = std::map<std::size_t, Edit>;
+
+  std::size_t get_end_offset(const Expression& node) const {
+    return absl::StripTrailingAsciiWhitespace(text_.substr(0, node.end_position - 1)).size();
+  }
+
+  std::string write_operand(const Expression& node) {
+    return write_casts(node, node.start_position - 1, get_end_offset(node));
+  }
+
+  /// Whether `node` is an IN list whose meaning depends on the padding of strings.
+  bool is_string_list(const Expression& node) const {
+    return node.kind == ExpressionKind::kIn && node.arguments.size() > 2 &&
+           node.arguments[0].kind != ExpressionKind::kRow &&
+           std::ranges::any_of(node.arguments, [&](const Expression& argument) {
+             const auto cast = casts_.find(argument.position);
+             return cast != casts_.end() && dialect::is_string(cast->second);
+           });
+  }
+
+  /// Writes the comparisons that PostgreSQL stores for the IN `list`. Unlike them, IN would convert
+  /// its items to the new type of its operand.
+  std::string write_comparisons(const Expression& list, bool is_negated) {
+    const std::string_view name = is_negated ? "<>" : "=";
+    const auto cast = casts_.extract(list.arguments[0].position);
+    const std::string operand = write_operand(list.arguments[0]);
+    const std::string converted_operand =
+        cast ? fmt::format("({})::{}", operand, format_stored_type(cast.mapped())) : operand;
+    std::vector<std::string> terms;
+    std::vector<std::string> constants;
+    bool ignores_padding = false;
+    for (const Expression& item : list.arguments.subspan(1)) {
+      if (reads_column(item)) {
+        terms.push_back(fmt::format("{} {} {}", converted_operand, name, write_operand(item)));
+        continue;
+      }
+      const auto item_cast = casts_.find(item.position);
+      ignores_padding |= item_cast != casts_.end() && item_cast->second.id == TypeId::kBpchar;
+      constants.push_back(write_operand(item));
+    }
+    if (!constants.empty()) {
+      terms.insert(
+          terms.begin(),
+          fmt::format("{} {} {} (ARRAY[{}])", ignores_padding ? operand : converted_operand, name,
+                      is_negated ? "ALL" : "ANY", fmt::join(constants, ", ")));
+    }
+    return fmt::format("({})", fmt::join(terms, is_negated ? " AND " : " OR "));
+  }
+
   /// Of the nodes with one position, the outermost is the one that the binder has converted.
-  void visit_expression(const Expression& node) {
-    const auto cast = casts_.extract(node.end_position != 0 ? node.position : 0);
-    const bool needs_parentheses = cast && node.kind != dialect::ExpressionKind::kString;
-    if (needs_parentheses) insertions_[node.start_position - 1] += '(';
-    for (const Expression& argument : node.arguments) visit_expression(argument);
+  void visit_expression(const Expression& node, Edits& edits) {
+    const bool has_text = node.end_position != 0;
+    const auto cast = casts_.extract(has_text ? node.position : 0);
+    const bool needs_parentheses = cast && node.kind != ExpressionKind::kString;
+    if (needs_parentheses) edits[node.start_position - 1].insertion += '(';
+    const bool is_negated = node.kind == ExpressionKind::kNot && node.text == "infix";
+    if (const Expression& list = is_negated ? node.arguments[0] : node;
+        has_text && is_string_list(list)) {
+      Edit& edit = edits[node.start_position - 1];
+      edit.insertion += write_comparisons(list, is_negated);
+      edit.deleted_size = get_end_offset(node) - (node.start_position - 1);
+    } else {
+      for (const Expression& argument : node.arguments) visit_expression(argument, edits);
+    }
     if (!cast) return;
-    const std::size_t end =
-        absl::StripTrailingAsciiWhitespace(text_.substr(0, node.end_position - 1)).size();
-    std::string& insertion = insertions_[end];
+    const std::size_t end = get_end_offset(node);
+    std::string& insertion = edits[end].insertion;
     insertion += (needs_parentheses ? ")::" : "::") + format_stored_type(cast.mapped());
     // As in `'a'AND`.
     if (end < text_.size() && absl::ascii_isalpha(text_[end])) insertion += ' ';
@@ -74,7 +145,6 @@ class CastWriter {
 
   std::string_view text_;
   std::map<std::uint32_t, DataType> casts_;
-  std::map<std::size_t, std::string> insertions_;
 };
 
 }  // namespace
@@ -107,7 +177,7 @@ Result<std::optional<std::string>> add_explicit_casts(const dialect::BoundStatem
   }
   dialect::Arena arena;
   ASSIGN_OR_RETURN(const Expression syntax, parse_text_of_expression(text, arena));
-  return CastWriter(text, std::move(casts)).write_casts(syntax);
+  return CastWriter(text, std::move(casts)).write_casts(syntax, 0, text.size());
 }
 
 }  // namespace fenceline
