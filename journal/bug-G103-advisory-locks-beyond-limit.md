@@ -1,7 +1,16 @@
 # G103: pg_try_advisory_lock under a limit locks too many keys
 
-Found by a model-run test. `pg_try_advisory_lock` under `EXISTS`, an outer `LIMIT` or a cursor locks more keys than in PostgreSQL.
+- State: partly fixed
+- Test: `tests/cluster/test_sequence_calls.py::test_limit_ends_the_calls_of_advisory_lock_functions`
 
-**Cause.** Probably that the general engine evaluates a whole vector of rows before the limit applies.
+**Found by** a model-run test.
 
-**Open.** No fix has been tried. `tests/faults/test_open_bugs.py` has its expected failure.
+**Symptom.** `pg_try_advisory_lock` under `EXISTS`, an outer `LIMIT` or a cursor locked more keys than in PostgreSQL.
+
+**Cause.** That of G201.
+
+**Fix.** The optimizer gives a volatile session function one row at a time if a `LIMIT` or `EXISTS` can end its pipeline
+(`split_into_single_rows`). A volatile `WITH` query that only the `FROM` of its own limited query reads is inlined. A
+cursor computes ahead of its fetches, and DuckDB can suspend a pipeline only at its source or sink, after the call.
+
+**Cost.** A cursor, a correlated subquery and a shared `WITH` query still lock more keys.

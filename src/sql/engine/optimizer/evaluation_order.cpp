@@ -25,6 +25,7 @@
 #include "sql/dialect/functions/function_catalog.h"
 #include "sql/dialect/functions/scalar_kernel.h"
 #include "sql/engine/expression_search.h"
+#include "sql/engine/optimizer/chunk_operators.h"
 #include "sql/engine/session_functions.h"
 
 namespace fenceline::dialect {
@@ -151,18 +152,46 @@ bool calls_volatile_session_function(const ExpressionPointer& expression) {
   });
 }
 
+/// Keeps the rows of each call of a set-returning function in order.
+void preserve_element_order(OperatorPointer& plan) {
+  for (OperatorPointer& child : plan->children) preserve_element_order(child);
+  if (plan->type == LogicalOperatorType::LOGICAL_UNNEST ||
+      (plan->type == LogicalOperatorType::LOGICAL_GET && !plan->children.empty()))
+    plan = keep_chunk_order(std::move(plan));
+}
+
+/// Whether a limit can end the input of `plan` early. `is_limited` says the same of its output.
+bool has_limited_input(const duckdb::LogicalOperator& plan, bool is_limited) {
+  switch (plan.type) {
+    case LogicalOperatorType::LOGICAL_LIMIT:
+      return is_limited ||
+             plan.Cast<duckdb::LogicalLimit>().limit_val.Type() != duckdb::LimitNodeType::UNSET;
+    case LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
+    case LogicalOperatorType::LOGICAL_DISTINCT:
+    case LogicalOperatorType::LOGICAL_ORDER_BY:
+    case LogicalOperatorType::LOGICAL_TOP_N:
+      return false;
+    default:
+      return is_limited;
+  }
+}
+
 /// Makes functions such as nextval() get the rows in their order. DuckDB runs the pipeline of a
 /// barrier as one task, and without buffers that reorder chunks, unless its rows have no order.
+/// Below LIMIT or EXISTS, they get one row at a time, and so none beyond the limit.
 /// Returns whether `plan` has such a call.
-bool serialize_session_calls(OperatorPointer& plan) {
+bool serialize_session_calls(OperatorPointer& plan, bool is_limited) {
+  is_limited = has_limited_input(*plan, is_limited);
   bool is_found = false;
-  for (OperatorPointer& child : plan->children) is_found |= serialize_session_calls(child);
+  for (OperatorPointer& child : plan->children)
+    is_found |= serialize_session_calls(child, is_limited);
   if (is_found && plan->type == LogicalOperatorType::LOGICAL_UNION)
     plan->Cast<duckdb::LogicalSetOperation>().allow_out_of_order = false;
   if (plan->children.size() != 1 ||
       std::ranges::none_of(plan->expressions, calls_volatile_session_function))
     return is_found;
   add_barrier(plan->children[0]);
+  if (is_limited) plan->children[0] = split_into_single_rows(std::move(plan->children[0]));
   return true;
 }
 
@@ -217,7 +246,8 @@ void restrict_evaluation_order(duckdb::DatabaseInstance& database) {
   };
   extension.optimize_function = [](auto&, auto& plan) {
     finish_filters(plan);
-    serialize_session_calls(plan);
+    preserve_element_order(plan);
+    serialize_session_calls(plan, false);
   };
 }
 

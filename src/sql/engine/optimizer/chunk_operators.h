@@ -1,0 +1,18 @@
+#pragma once
+
+#include <duckdb/planner/logical_operator.hpp>
+
+/// Operators that return the rows of their input, and control the chunks in which they continue.
+namespace fenceline::dialect {
+
+/// Keeps the later filters and joins of the pipeline from buffering small chunks, which they would
+/// yield after later large ones. Unlike a limit, it leaves the pipeline parallel.
+duckdb::unique_ptr<duckdb::LogicalOperator> keep_chunk_order(
+    duckdb::unique_ptr<duckdb::LogicalOperator> input);
+
+/// Returns the rows of `input` in chunks of one row, on one thread. A limit in the same pipeline
+/// then ends it before the operators in between have seen a further row.
+duckdb::unique_ptr<duckdb::LogicalOperator> split_into_single_rows(
+    duckdb::unique_ptr<duckdb::LogicalOperator> input);
+
+}  // namespace fenceline::dialect
