@@ -9,6 +9,6 @@
 
 **Cause.** DuckDB applied `OFFSET` before the rows reached `LockingRun`.
 
-**Fix.** The query returns those rows too, with their number. `LockingRun` locks all rows and skips them afterwards. `WITH TIES` still skips in the query.
+**Fix.** The query returns those rows too, with their number. `LockingRun` locks all rows and skips them afterwards. K203 did the same for `WITH TIES`.
 
 **Cost.** The skipped rows count toward the memory of the result, and toward the 2,000 beyond which partitions are locked.

@@ -251,6 +251,8 @@ def test_concurrent_index_is_defined_beside_overlapping_writers(sessions):
         "OFFSET 5",
         "LIMIT 0 OFFSET 1",
         "OFFSET NULL",
+        "OFFSET 1 FETCH FIRST 1 ROW WITH TIES",
+        "OFFSET 5 FETCH FIRST 1 ROW WITH TIES",
         "OFFSET -1",
     ],
 )

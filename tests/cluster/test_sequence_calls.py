@@ -1,5 +1,6 @@
 """A sequence value belongs to the row for which it was generated, on every path."""
 
+import psycopg
 import pytest
 from support.compared_sessions import fetch_value
 from support.statements import copy_in, expect_error
@@ -184,18 +185,223 @@ def test_default_can_name_the_sequence_of_its_new_table(connections, columns):
         assert row == ((1, 1) if "currval" in columns else (1, 2))
 
 
-@pytest.mark.xfail(reason="H701: the wrong savepoint owns it", raises=AssertionError, strict=True)
+def run_script(connection, script):
+    """Returns the rows or the SQLSTATE of each statement."""
+    outcomes = []
+    for statement in script.split(";"):
+        try:
+            cursor = connection.execute(statement)
+            outcomes.append(cursor.fetchall() if cursor.description else None)
+        except psycopg.Error as error:
+            outcomes.append(error.sqlstate)
+    return outcomes
+
+
+def compare_script(connections, script):
+    connection, reference = connections
+    assert run_script(connection, script) == run_script(reference, script)
+
+
+@pytest.mark.parametrize("call", ["setval('n', 500)", "setval('n', 500) / 0"])
 @pytest.mark.parametrize(
     "steps",
     [
         "ALTER SEQUENCE n MAXVALUE 999; SAVEPOINT step",
+        "ALTER SEQUENCE n MAXVALUE 999; SAVEPOINT step; SAVEPOINT inner_step",
+        "ALTER SEQUENCE n MAXVALUE 999; SAVEPOINT step; ALTER SEQUENCE n OWNED BY NONE",
+        "ALTER SEQUENCE n MAXVALUE 999; SAVEPOINT step; ALTER SEQUENCE n MAXVALUE 9999",
         "ALTER SEQUENCE n RESTART 50; SAVEPOINT step; ALTER SEQUENCE n MAXVALUE 999",
+        """ALTER SEQUENCE n MAXVALUE 999; SELECT setval('n', 200); SAVEPOINT step;
+        ALTER SEQUENCE n MAXVALUE 9999""",
+        """ALTER SEQUENCE n MAXVALUE 999; SAVEPOINT step; SELECT setval('n', 200);
+        ALTER SEQUENCE n RESTART 300""",
+        """ALTER SEQUENCE n RESTART 50; SELECT nextval('n'); SAVEPOINT step;
+        ALTER SEQUENCE n INCREMENT -1 MINVALUE 1 MAXVALUE 999; SELECT nextval('n')""",
+        "SAVEPOINT step; ALTER SEQUENCE n MAXVALUE 999",
+        """ALTER SEQUENCE n MAXVALUE 999; SELECT setval('n', 700); ROLLBACK; BEGIN;
+        ALTER SEQUENCE n MAXVALUE 999; SELECT nextval('n'); SAVEPOINT step""",
     ],
 )
-def test_setval_belongs_to_the_savepoint_of_the_last_alter_sequence(connections, steps):
-    values = []
+def test_setval_belongs_to_the_savepoint_of_the_last_alter_sequence(connections, steps, call):
+    compare_script(
+        connections,
+        f"""CREATE SEQUENCE n MAXVALUE 100 CYCLE; BEGIN; {steps}; SELECT {call}; ROLLBACK TO step;
+        SELECT last_value, is_called FROM n; ROLLBACK TO step; COMMIT; SELECT nextval('n')""",
+    )
+
+
+def test_alter_sequence_repeats_no_value_of_an_open_cursor(connections):
+    connection = connections[0]
+    connection.execute(
+        """BEGIN; CREATE SEQUENCE n;
+        DECLARE c CURSOR FOR SELECT nextval('n') FROM generate_series(1, 400000)"""
+    )
+    values = connection.execute("FETCH 1 FROM c").fetchall()
+    connection.execute("ALTER SEQUENCE n CACHE 5")
+    values += connection.execute("SELECT nextval('n')").fetchall()
+    values += connection.execute("FETCH ALL FROM c").fetchall()
+    values += connection.execute("SELECT nextval('n')").fetchall()
+    connection.execute("ROLLBACK")
+    assert len(set(values)) == 400002
+
+
+@pytest.mark.parametrize("step", ["SELECT 1", "ALTER SEQUENCE n CACHE 5"])
+def test_second_setval_cannot_return_to_the_values_of_other_sessions(connections, step):
+    connection = connections[0]
+    connection.execute("CREATE SEQUENCE n MAXVALUE 100")
+    with expect_error("0A000"), connection.transaction():
+        connection.execute(f"ALTER SEQUENCE n MAXVALUE 999; SELECT setval('n', 500); {step}")
+        assert fetch_value(connection, "SELECT setval('n', 101)") == 101
+        connection.execute("SELECT setval('n', 100)")
+    with connection.transaction():
+        connection.execute("ALTER SEQUENCE n MAXVALUE 999; SELECT setval('n', 500)")
+        connection.execute("ALTER SEQUENCE n RESTART 7; SELECT setval('n', 3)")
+    assert fetch_value(connection, "SELECT nextval('n')") == 4
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "DROP SEQUENCE n",
+        "DROP SEQUENCE n; CREATE SEQUENCE n",
+        "BEGIN; CREATE SEQUENCE m; SELECT nextval('m'); SELECT lastval(); ROLLBACK",
+        "BEGIN; DROP SEQUENCE n; ROLLBACK",
+        "ALTER SEQUENCE n RENAME TO m",
+        "SET ROLE clerk",
+        "GRANT UPDATE ON n TO clerk; SET ROLE clerk",
+        "GRANT SELECT ON n TO clerk; SET ROLE clerk",
+        "GRANT USAGE ON n TO clerk; SET ROLE clerk",
+    ],
+)
+def test_lastval_needs_its_sequence_and_a_privilege(connections, change):
     for connection in connections:
-        connection.execute("CREATE SEQUENCE n MAXVALUE 100 CYCLE")
-        connection.execute(f"BEGIN; {steps}; SELECT setval('n', 500); ROLLBACK TO step; COMMIT")
-        values.append(fetch_value(connection, "SELECT nextval('n')"))
-    assert values[0] == values[1]
+        connection.execute("DROP ROLE IF EXISTS clerk; CREATE ROLE clerk")
+    compare_script(
+        connections, f"CREATE SEQUENCE n; SELECT nextval('n'); {change}; SELECT lastval()"
+    )
+
+
+INVOICE_SETUP = """CREATE TABLE settings AS SELECT 'INV-' AS prefix; CREATE SEQUENCE n;
+    CREATE TABLE invoices (id serial PRIMARY KEY, number bigint, label text);
+    INSERT INTO invoices (number) VALUES (nextval('n'))"""
+LABEL = "(SELECT prefix || currval('n') FROM settings)"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        f"UPDATE invoices SET number = nextval('n'), label = {LABEL}",
+        "UPDATE invoices SET number = nextval('n'), label = (SELECT lastval())",
+        "UPDATE invoices SET number = currval('n'), label = (SELECT nextval('n'))",
+        "INSERT INTO invoices (number) VALUES (0) RETURNING (SELECT currval('invoices_id_seq'))",
+        f"""INSERT INTO invoices (id) VALUES (1)
+        ON CONFLICT (id) DO UPDATE SET number = nextval('n'), label = {LABEL}""",
+        f"SELECT nextval('n') || {LABEL}",
+    ],
+)
+def test_subquery_that_would_overtake_a_sequence_call_is_refused(connections, statement):
+    connection = connections[0]
+    connection.execute(INVOICE_SETUP)
+    with expect_error("0A000"):
+        connection.execute(statement)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        f"UPDATE invoices SET label = {LABEL}",
+        "UPDATE invoices SET number = (SELECT currval('n')), label = nextval('n')",
+        "UPDATE invoices SET number = nextval('n'), label = (SELECT currval('invoices_id_seq'))",
+        "UPDATE invoices SET number = nextval('n') WHERE id = (SELECT currval('n'))",
+        f"INSERT INTO invoices (label) SELECT {LABEL} FROM generate_series(1, 3)",
+        f"INSERT INTO invoices (number, label) VALUES (nextval('n'), {LABEL})",
+        "INSERT INTO invoices (number) VALUES ((SELECT lastval()))",
+        """INSERT INTO invoices (label)
+        SELECT label FROM invoices WHERE id = (SELECT currval('invoices_id_seq'))""",
+        "SELECT setval('n', (SELECT currval('n') + 10))",
+        "SELECT (SELECT nextval('n')), currval('n')",
+    ],
+)
+def test_subquery_reads_a_sequence_in_the_order_of_postgresql(connections, statement):
+    compare_script(connections, f"{INVOICE_SETUP}; {statement}; TABLE invoices ORDER BY id")
+
+
+@pytest.mark.parametrize("row", ["2", "3"])
+@pytest.mark.parametrize("items", ["n, 1, 7", "1, n"])
+def test_volatile_operand_of_in_is_compared_in_the_order_of_postgresql(connections, items, row):
+    compare_script(
+        connections,
+        f"""CREATE SEQUENCE s; SELECT nextval('s') IN ({items}) FROM generate_series({row}, {row}) n;
+        SELECT currval('s')""",
+    )
+
+
+NUMBERS = "SELECT nextval('s') v, n FROM generate_series(1, 5000) n"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT * FROM ({NUMBERS}) q LIMIT 1",
+        f"SELECT * FROM ({NUMBERS}) q LIMIT 3 OFFSET 2500",
+        f"SELECT * FROM ({NUMBERS}) q LIMIT (SELECT 2)",
+        f"SELECT * FROM ({NUMBERS}) q WHERE v % 7 = 0 LIMIT 3",
+        f"SELECT * FROM ({NUMBERS} ORDER BY n DESC) q LIMIT 2",
+        f"SELECT * FROM ({NUMBERS}) q ORDER BY n DESC LIMIT 2",
+        f"SELECT v, row_number() OVER () FROM ({NUMBERS}) q LIMIT 3",
+        f"SELECT EXISTS (SELECT FROM ({NUMBERS}) q WHERE v > 2)",
+        "SELECT EXISTS (SELECT FROM generate_series(1, 50) WHERE nextval('s') > 2)",
+        f"WITH w AS ({NUMBERS}) SELECT v, v FROM w LIMIT 2",
+        f"WITH w AS ({NUMBERS}) SELECT * FROM w WHERE n > 3 LIMIT 2",
+        f"WITH w AS MATERIALIZED ({NUMBERS} ORDER BY n DESC) SELECT * FROM w LIMIT 2",
+        f"WITH w AS ({NUMBERS}) SELECT count(*) FROM w LIMIT 2",
+    ],
+)
+def test_limit_ends_the_calls_of_nextval(connections, query):
+    compare_script(connections, f"CREATE SEQUENCE s; {query}; SELECT nextval('s')")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT EXISTS (SELECT FROM jobs WHERE pg_try_advisory_xact_lock(id))",
+        "SELECT count(*) FROM (SELECT * FROM (SELECT id FROM jobs WHERE {0}) q LIMIT 2) l",
+        "WITH w AS (SELECT id, {0} AS is_locked FROM jobs ORDER BY id) "
+        "SELECT id FROM w WHERE is_locked LIMIT 2",
+        "DELETE FROM jobs WHERE id IN (SELECT * FROM (SELECT id FROM jobs WHERE {0}) q LIMIT 2)",
+    ],
+)
+def test_limit_ends_the_calls_of_advisory_lock_functions(connections, statement):
+    compare_script(
+        connections,
+        f"""CREATE TABLE jobs AS SELECT generate_series(1, 500) id; BEGIN;
+        {statement.format("pg_try_advisory_xact_lock(id)")};
+        SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'; ROLLBACK""",
+    )
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM t ORDER BY id {}",
+        "SELECT id FROM t ORDER BY id {} FOR UPDATE",
+        "WITH w AS (TABLE t) SELECT id FROM w UNION ALL SELECT 0 ORDER BY id {}",
+        "SELECT id, (SELECT sum(id) FROM (SELECT id FROM t ORDER BY id {}) q) FROM t ORDER BY id",
+    ],
+)
+@pytest.mark.parametrize(
+    "limits",
+    [
+        "LIMIT 1 OFFSET nextval('s')",
+        "OFFSET (SELECT nextval('s') + count(*) FROM t WHERE id < 3)",
+        "LIMIT nextval('s') OFFSET nextval('s')",
+        "FETCH FIRST (nextval('s')) ROWS WITH TIES",
+        "OFFSET (nextval('s')) FETCH FIRST 2 ROWS WITH TIES",
+    ],
+)
+def test_limit_and_offset_are_evaluated_once(connections, query, limits):
+    compare_script(
+        connections,
+        f"""CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 20);
+        CREATE SEQUENCE s START 2; {query.format(limits)}; SELECT nextval('s')""",
+    )

@@ -121,10 +121,18 @@ Status define_sequence(TableEditor& editor, const SequenceOptions& options) {
   return apply_options(editor.edit_definition().sequence.emplace(), options, std::nullopt);
 }
 
+/// Whether no other session can use the counter of the locked sequence `relation`.
+bool has_uncommitted_counter(const Transaction& transaction, const TableState& relation) {
+  const auto& base = transaction.get_write_set().get_table(relation.entry.id).base;
+  return !base || base->version->definition->sequence.value().counter_id !=
+                      relation.version->definition->sequence.value().counter_id;
+}
+
 Task<Status> alter_sequence(Environment& environment, const TableState& relation,
                             const SequenceOptions& options) {
   TableEditor editor(environment.get_transaction(), relation);
   SequenceDefinition& sequence = *editor.edit_definition().sequence;
+  const std::string former_counter_id = sequence.counter_id;
   SequencePosition position;
   // A recovery point can have lost the position, which RESTART does not need.
   if (!find_option(options, kRestart)) {
@@ -133,7 +141,22 @@ Task<Status> alter_sequence(Environment& environment, const TableState& relation
   CO_RETURN_IF_ERROR(apply_options(sequence, options, position.value));
   if (const SequenceOption* owner = find_option(options, kOwnedBy))
     CO_RETURN_IF_ERROR(co_await set_owning_column(environment, editor, owner->names));
+  // A rollback to a savepoint then returns to the present position; see `ReplacedCounters`.
+  const auto counters = environment.context.sequences->get_replaced_counters();
+  const bool copies_counter =
+      counters->open_query_count == 0 && sequence.counter_id == former_counter_id &&
+      options.size() > (find_option(options, kOwnedBy) != nullptr ? 1 : 0) &&
+      has_uncommitted_counter(environment.get_transaction(), relation);
+  if (copies_counter) {
+    sequence.counter_id = generate_random_bytes(kCounterIdSize);
+    sequence.first_value = position.value;
+  }
+  const NamedSequence altered{relation.entry.id, relation.entry.name.name, sequence};
+  if (copies_counter && position.is_called)
+    CO_RETURN_IF_ERROR(co_await store_position(environment.context, altered, position));
   editor.finish();
+  if (altered.definition.counter_id != former_counter_id)
+    counters->record_alteration(former_counter_id, altered, copies_counter);
   co_return Status();
 }
 

@@ -85,6 +85,7 @@ Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
                                                 std::size_t max_length) {
   PrintedQuery query;
   std::optional<std::size_t> limit_position;
+  SequenceCallOrder call_order;
   RETURN_IF_ERROR(catch_errors(statement.text, [&] {
     Printer printer{
         statement,
@@ -94,6 +95,7 @@ Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
                                        : print_change(*statement.change, printer);
     printer.count_printed_bytes(query.sql.size());
     if (printer.limit_size) limit_position = query.sql.size() - *printer.limit_size;
+    call_order = std::move(printer.sequence_call_order);
   }));
   TranslatedStatement result{statement.kind, statement.explain_mode, std::move(query.sql),
                              statement.parameter_types, statement.get_result_columns()};
@@ -103,6 +105,7 @@ Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
   if (statement.locks_rows) result.row_lock = statement.row_lock;
   result.reads_catalog = statement.reads_catalog;
   result.sequences = statement.sequences;
+  result.sequence_call_order = std::move(call_order);
   result.is_row_local = is_row_local(statement);
   if (const BoundChange* change = statement.change) {
     result.has_conflict_clause = change->on_conflict.has_value();

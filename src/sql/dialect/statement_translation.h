@@ -11,6 +11,7 @@
 #include "common/result.h"
 #include "schema/result_column.h"
 #include "sql/dialect/binder/statement_binding.h"
+#include "sql/dialect/sequence_call_order.h"
 
 /// Translates a bound statement into one DuckDB SELECT that gives PostgreSQL's answer.
 ///
@@ -58,6 +59,7 @@ struct TranslatedStatement {
   bool is_row_local = false;
   /// These three are about a SELECT. The last two disregard its subqueries.
   bool is_volatile = false;
+  SequenceCallOrder sequence_call_order;
   bool has_order_by = false;
   bool has_set_returning_call = false;
   std::optional<RowLockClause> row_lock;

@@ -24,6 +24,7 @@
 #include "sql/engine/write/row_modification.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
+#include "sql/query/sequence_access.h"
 #include "transaction/transaction.h"
 
 namespace fenceline {
@@ -239,6 +240,12 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
     state.summaries = catalog->summaries;
   }
   CO_RETURN_IF_ERROR(co_await resolve_sequences(state, statement_.sequences));
+  SequenceCalls& calls = state.sequence_calls;
+  calls.order = statement_.sequence_call_order;
+  if (calls.order.contains(kLastvalIndex)) {
+    calls.last_sequence = context.sequences->get_last_sequence();
+    calls.last_sequence_status = co_await check_last_sequence(state.context, calls.last_sequence);
+  }
   for (const auto& relation : relations_.sources) {
     if (const std::size_t* index = std::get_if<std::size_t>(&relation)) {
       CO_ASSIGN_OR_RETURN(ScanSource source,

@@ -28,7 +28,7 @@ AccessedSequence get_sequence(Call call, std::uint8_t accepted_privileges) {
         get_or_throw(access_sequence(call.context, id, name.name, relation->definition.get()));
   }
   get_or_throw(sequence->check_any_privilege(accepted_privileges));
-  call.sequence_calls->counters.apply_replacement(*sequence);
+  call.sequence_calls->replaced_counters->apply_replacements(*sequence);
   return *std::move(sequence);
 }
 
@@ -43,8 +43,8 @@ void record_value(Call call, TableId sequence, std::int64_t value, bool is_gener
                                            value, is_generated);
 }
 
-std::optional<std::int64_t> find_value(Call call, TableId sequence) {
-  get_or_throw(call.sequence_calls->record_read(sequence));
+std::optional<std::int64_t> find_value(Call call, TableId sequence, std::int64_t call_index) {
+  get_or_throw(call.sequence_calls->record_read(sequence, call_index));
   return call.sequence_calls->values.find_value(*call.context.sequences, sequence);
 }
 
@@ -62,18 +62,29 @@ Value generate_value(Call call) {
   }
 }
 
-/// For a sequence with uncommitted options. On the shared counter, an earlier `position` would
-/// repeat values after a rollback. On a new one, it would repeat those that other sessions take
-/// before the commit.
-void check_forward_move(Call call, const NamedSequence& sequence, SequencePosition position) {
-  const LifoThreadPool::BlockingScope scope;
+/// For setval() on a sequence with uncommitted options, whose committed counter other sessions use.
+/// A `position` beyond their reach needs a new counter. On the shared counter, an earlier position
+/// would repeat values after a rollback. On a new one, a position within their reach would repeat
+/// those that they take before the commit.
+void protect_shared_values(Call call, NamedSequence& sequence, SequencePosition position) {
+  ReplacedCounters& counters = *call.sequence_calls->replaced_counters;
+  const auto shared = call.sequence_calls->shared_counters.find(sequence.definition.counter_id);
+  const bool is_shared = shared != call.sequence_calls->shared_counters.end();
+  const std::optional<SequenceDefinition> committed =
+      is_shared ? shared->second : counters.find_origin(sequence);
+  if (!committed) return;
+  if (committed->increment > 0 ? position.value > committed->maximum
+                               : position.value < committed->minimum) {
+    if (is_shared) counters.replace_counter(sequence, position.value, *committed);
+    return;
+  }
   const SequencePosition current =
       get_or_throw(run_to_completion(read_position(call.context, sequence.definition)));
   const bool is_backward =
       position.value == current.value
           ? current.is_called && !position.is_called
           : (position.value < current.value) == (sequence.definition.increment > 0);
-  if (!is_backward) return;
+  if (is_shared && !is_backward) return;
   throw_error(
       ErrorCode::kFeatureNotSupported,
       "setval cannot move sequence \"{}\" back from {} to {} in the transaction that has changed "
@@ -83,7 +94,7 @@ void check_forward_move(Call call, const NamedSequence& sequence, SequencePositi
 
 Value set_value(Call call) {
   AccessedSequence sequence = get_sequence(call, kUpdatePrivilege);
-  SequenceAllocator& allocator = *get_or_throw(get_allocator(call.context, "setval"));
+  get_or_throw(get_allocator(call.context, "setval"));
   get_or_throw(call.sequence_calls->record_write(sequence.id, call.get_integer(1)));
   const SequencePosition position{call.get_integer(2),
                                   call.arguments.size() == 3 || call.get_integer(3) != 0};
@@ -93,32 +104,25 @@ Value set_value(Call call) {
                 "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", position.value,
                 sequence.name, definition.minimum, definition.maximum);
   }
-  call.sequence_calls->counters.replace_counter(sequence, position.value);
-  if (call.sequence_calls->counters.has_shared_counter(sequence))
-    check_forward_move(call, sequence, position);
-  while (true) {
-    const auto [write, stores_position] = allocator.set_position(sequence, position);
-    const Status status = wait_for_write(call, write);
-    // The error of an earlier write, such as a reservation beyond the maximum, is not that of this
-    // one.
-    if (!stores_position) continue;
-    get_or_throw(status);
-    break;
-  }
+  const LifoThreadPool::BlockingScope scope;
+  protect_shared_values(call, sequence, position);
+  get_or_throw(run_to_completion(store_position(call.context, sequence, position)));
   if (position.is_called) record_value(call, sequence.id, position.value, false);
   return position.value;
 }
 
 Value get_current_value(Call call) {
   const AccessedSequence sequence = get_sequence(call, kUsagePrivilege | kSelectPrivilege);
-  if (const auto value = find_value(call, sequence.id)) return *value;
+  if (const auto value = find_value(call, sequence.id, call.get_integer(1))) return *value;
   throw_error(ErrorCode::kObjectNotInPrerequisiteState,
               "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
 }
 
 Value get_last_value(Call call) {
   const TableId sequence = call.sequence_calls->values.get_last_sequence(*call.context.sequences);
-  if (const auto value = find_value(call, sequence)) return *value;
+  if (sequence == call.sequence_calls->last_sequence)
+    get_or_throw(call.sequence_calls->last_sequence_status);
+  if (const auto value = find_value(call, sequence, kLastvalIndex)) return *value;
   throw_error(ErrorCode::kObjectNotInPrerequisiteState,
               "lastval is not yet defined in this session");
 }

@@ -3,19 +3,25 @@
 #include <limits>
 #include <ranges>
 
+#include "sql/query/sequence_access.h"
+
 namespace fenceline {
 namespace {
 
 class SequenceStream final : public RowStream {
  public:
   SequenceStream(std::unique_ptr<RowStream> source, duckdb::shared_ptr<ExecutionState> state)
-      : state_(std::move(state)), source_(std::move(source)) {}
+      : state_(std::move(state)), source_(std::move(source)) {
+    ++state_->sequence_calls.replaced_counters->open_query_count;
+  }
+  SequenceStream(const SequenceStream&) = delete;
+  ~SequenceStream() override { --state_->sequence_calls.replaced_counters->open_query_count; }
 
   Task<Result<std::optional<RowBatch>>> fetch_batch() override {
     Result<std::optional<RowBatch>> batch = co_await source_->fetch_batch();
     if (!batch || !*batch) confirm_rows(std::numeric_limits<std::size_t>::max());
     if (batch && state_->context.transaction != nullptr)
-      state_->sequence_calls.counters.store_replacements(*state_->context.transaction);
+      state_->sequence_calls.replaced_counters->store_replacements(*state_->context.transaction);
     co_return batch;
   }
 
@@ -37,8 +43,9 @@ std::unique_ptr<RowStream> apply_sequence_effects(std::unique_ptr<RowStream> sou
                                                   std::span<const SequenceReference> calls,
                                                   bool is_result) {
   if (calls.empty()) return source;
+  state->sequence_calls.replaced_counters = state->context.sequences->get_replaced_counters();
   if (state->context.transaction != nullptr)
-    state->sequence_calls.counters.find_altered_sequences(*state->context.transaction);
+    state->sequence_calls.shared_counters = find_shared_counters(*state->context.transaction);
   if (is_result) {
     std::vector<std::int64_t> row_calls;
     for (const auto& [index, call] : std::views::enumerate(calls)) {

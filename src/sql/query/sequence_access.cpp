@@ -9,6 +9,15 @@
 #include "transaction/transaction.h"
 
 namespace fenceline {
+namespace {
+
+/// Sequences are outside the snapshot of REPEATABLE READ.
+StatementContext make_newest_context(StatementContext context) {
+  if (context.latest_snapshot) context.snapshot = context.latest_snapshot;
+  return context;
+}
+
+}  // namespace
 
 void SessionSequences::record_value(TableId sequence, std::int64_t value, bool is_generated) {
   const std::scoped_lock lock(values_->mutex);
@@ -36,6 +45,18 @@ std::optional<std::int64_t> SessionSequences::find_value(TableId sequence) const
 void SessionSequences::discard_values() {
   const std::scoped_lock lock(values_->mutex);
   values_->by_sequence.clear();
+}
+
+std::shared_ptr<ReplacedCounters> SessionSequences::get_replaced_counters() const {
+  const std::scoped_lock lock(values_->mutex);
+  if (!values_->replaced_counters)
+    values_->replaced_counters = std::make_shared<ReplacedCounters>();
+  return values_->replaced_counters;
+}
+
+void SessionSequences::reset_replaced_counters() {
+  const std::scoped_lock lock(values_->mutex);
+  values_->replaced_counters.reset();
 }
 
 std::shared_ptr<SessionSequences> SessionSequences::begin_run() const {
@@ -82,13 +103,24 @@ Result<AccessedSequence> access_sequence(const StatementContext& context, TableI
 Task<Result<AccessedSequence>> resolve_sequence(const StatementContext& context,
                                                 std::string_view text) {
   CO_ASSIGN_OR_RETURN(const TableName name, parse_relation_name(text));
-  // Sequences are outside the snapshot of REPEATABLE READ.
-  StatementContext newest = context;
-  if (newest.latest_snapshot) newest.snapshot = newest.latest_snapshot;
+  const StatementContext newest = make_newest_context(context);
   const TableEntry* entry = find_relation(newest, name);
   if (entry == nullptr) co_return make_undefined_table_error(name);
   CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(newest, *entry));
   co_return access_sequence(context, entry->id, name.name, version->definition.get());
+}
+
+Task<Status> check_last_sequence(const StatementContext& context, TableId id) {
+  const StatementContext newest = make_newest_context(context);
+  const TableEntry* entry = find_table_by_id(newest, id);
+  if (entry == nullptr) {
+    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                         "lastval is not yet defined in this session");
+  }
+  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(newest, *entry));
+  CO_ASSIGN_OR_RETURN(const AccessedSequence sequence,
+                      access_sequence(context, id, entry->name.name, version->definition.get()));
+  co_return sequence.check_any_privilege(kUsagePrivilege | kSelectPrivilege);
 }
 
 Status check_committed_direction(const StatementContext& context, const NamedSequence* sequence) {
@@ -116,6 +148,18 @@ Task<Result<SequencePosition>> read_position(const StatementContext& context,
     if (const auto position = allocator->find_position(sequence)) co_return *position;
   }
   co_return co_await read_counter(context, sequence);
+}
+
+Task<Status> store_position(const StatementContext& context, const NamedSequence& sequence,
+                            SequencePosition position) {
+  CO_ASSIGN_OR_RETURN(SequenceAllocator* const allocator, get_allocator(context, "setval"));
+  while (true) {
+    const auto [write, stores_position] = allocator->set_position(sequence, position);
+    CO_ASSIGN_OR_RETURN(Status status, co_await wait_interruptibly(write, *context.interruption));
+    // The error of an earlier write, such as a reservation beyond the maximum, is not that of this
+    // one.
+    if (stores_position) co_return status;
+  }
 }
 
 Task<Result<ColumnVector>> generate_values(const StatementContext& context,

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "schema/column_vector.h"
+#include "sql/query/replaced_counters.h"
 #include "sql/query/sequence_allocator.h"
 #include "sql/query/statement_context.h"
 #include "sql/query/table_name.h"
@@ -25,6 +26,11 @@ class SessionSequences {
   TableId get_last_sequence() const;
   void discard_values();
 
+  /// Those of the open transaction.
+  std::shared_ptr<ReplacedCounters> get_replaced_counters() const;
+  /// Follows the end of a `Transaction`. A query thread that outlives it keeps the former object.
+  void reset_replaced_counters();
+
   /// Returns another handle to the same values, for one run of a statement.
   std::shared_ptr<SessionSequences> begin_run() const;
   /// For a result of `begin_run`, undoes its calls of `record_value`. It also ignores later ones,
@@ -36,6 +42,7 @@ class SessionSequences {
     std::mutex mutex;
     std::map<TableId, std::int64_t> by_sequence;
     TableId last_sequence;
+    std::shared_ptr<ReplacedCounters> replaced_counters;
   };
 
   /// What a run has replaced.
@@ -72,6 +79,10 @@ struct AccessedSequence : NamedSequence {
 Task<Result<AccessedSequence>> resolve_sequence(const StatementContext& context,
                                                 std::string_view text);
 
+/// Whether lastval() may return a value of the sequence `id`.
+/// Errors: kObjectNotInPrerequisiteState if that does not exist; kInsufficientPrivilege.
+Task<Status> check_last_sequence(const StatementContext& context, TableId id);
+
 /// A rollback does not return a counter to its position, so values would repeat after an
 /// uncommitted ALTER SEQUENCE has moved it backward. Without `sequence`, it checks all sequences.
 /// Errors: kFeatureNotSupported.
@@ -81,6 +92,10 @@ Task<Result<AccessedSequence>> resolve_sequence(const StatementContext& context,
 /// On a server other than the primary, this is the end of the reserved range.
 Task<Result<SequencePosition>> read_position(const StatementContext& context,
                                              const SequenceDefinition& sequence);
+
+/// Commits `position`, which is within the bounds of `sequence`.
+Task<Status> store_position(const StatementContext& context, const NamedSequence& sequence,
+                            SequencePosition position);
 
 /// Returns the result of `row_count` calls of nextval().
 Task<Result<ColumnVector>> generate_values(const StatementContext& context,

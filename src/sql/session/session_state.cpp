@@ -44,7 +44,8 @@ SessionState::SessionState(const SessionServices& session_services,
       settings(make_initial_settings(services, identity)),
       statement_cache(kStatementCacheCapacity),
       statements(kStatementKind),
-      transaction(services, settings, *activity.get_interruption(), identity.process_id) {}
+      transaction(services, settings, *sequences, *activity.get_interruption(),
+                  identity.process_id) {}
 
 void SessionState::start_statement() {
   update_server_values();

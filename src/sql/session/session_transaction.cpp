@@ -6,6 +6,7 @@
 #include "catalog/catalog.h"
 #include "sql/activity/advisory_locks.h"
 #include "sql/activity/backend.h"
+#include "sql/query/sequence_access.h"
 
 namespace fenceline {
 namespace {
@@ -24,9 +25,11 @@ constexpr NamedObjectKind kPortalKind{
 }  // namespace
 
 SessionTransaction::SessionTransaction(const SessionServices& services, SettingsState& settings,
+                                       SessionSequences& sequences,
                                        const Interruption& interruption, std::int32_t process_id)
     : services_(services),
       settings_(settings),
+      sequences_(sequences),
       interruption_(interruption),
       process_id_(process_id),
       portals_(kPortalKind) {}
@@ -162,7 +165,10 @@ Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_
 
 void SessionTransaction::discard_writer() {
   // A portal that is older than a savepoint survives a rollback to it, and can share the writer.
-  if (writer_) writer_->get_locks().release_all_locks();
+  if (writer_) {
+    writer_->get_locks().release_all_locks();
+    sequences_.reset_replaced_counters();
+  }
   writer_.reset();
   ++change_sequence_;
   saved_table_count_ = 0;
@@ -296,6 +302,7 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
   close_portals_from(savepoint->next_portal_sequence);
   if (savepoint->changes) {
     writer_->roll_back_to(*savepoint->changes);
+    sequences_.get_replaced_counters()->roll_back(*writer_);
     ++change_sequence_;
   } else {
     discard_writer();

@@ -23,13 +23,15 @@
 namespace fenceline {
 
 class AdvisoryLocks;
+class SessionSequences;
 
 /// A session's current transaction, implicit or explicit, with the portals that end with it.
 /// Only a transaction that writes has a `Transaction`.
 class SessionTransaction {
  public:
   SessionTransaction(const SessionServices& services, SettingsState& settings,
-                     const Interruption& interruption, std::int32_t process_id);
+                     SessionSequences& sequences, const Interruption& interruption,
+                     std::int32_t process_id);
 
   TransactionStatus get_status() const { return status_; }
   /// Whether a transaction block is open, or an implicit transaction has written.
@@ -159,6 +161,7 @@ class SessionTransaction {
 
   const SessionServices& services_;
   SettingsState& settings_;
+  SessionSequences& sequences_;
   const Interruption& interruption_;
   const std::int32_t process_id_;
   std::function<Status()> check_client_;

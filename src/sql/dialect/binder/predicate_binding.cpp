@@ -207,21 +207,21 @@ Bound compare_with_list(const Scope& scope, Row values) {
   const Bound operand = values[0];
   Row conditions;
   Row constants{operand};
-  for (const Bound item : list) {
-    reads_column(item) ? conditions.push_back(make_comparison(binder, "=", operand, item))
-                       : constants.push_back(item);
-  }
+  std::ranges::remove_copy_if(list, std::back_inserter(constants), reads_column);
   const std::span items = std::span(constants).subspan(1);
   const std::optional<DataType> item_type = find_common_type(get_types(constants));
-  if (items.size() > 1 && item_type) {
+  const bool has_constant_list = items.size() > 1 && item_type;
+  if (has_constant_list) {
     for (Bound& item : items) item = coerce(binder, item, *item_type);
     // An operator compares a real with any other number in double precision.
     if (has_id(*item_type, TypeId::kReal) && operand->type != *item_type &&
         !is_unknown(operand->type))
       constants[0] = coerce(binder, operand, kDoubleType);
     conditions.push_back(make_in_list(std::move(constants)));
-  } else {
-    for (const Bound item : items)
+  }
+  // A volatile operand has another value in each comparison, so their order is PostgreSQL's.
+  for (const Bound item : list) {
+    if (!has_constant_list || reads_column(item))
       conditions.push_back(make_comparison(binder, "=", operand, item));
   }
   return join_conditions(binder, BoundKind::kOr, conditions);

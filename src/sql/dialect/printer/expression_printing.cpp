@@ -69,6 +69,25 @@ void register_volatile_subquery(const BoundExpression& node, Printer& printer) {
   }
 }
 
+/// The clauses and operands of a statement are printed in the order of their evaluation.
+void rank_sequence_call(const BoundExpression& call, Printer& printer) {
+  const std::int64_t index =
+      call.arguments.empty() ? kLastvalIndex : std::get<std::int64_t>(*call.arguments[1]->value);
+  const std::size_t position = printer.sequence_call_count++;
+  SequenceCallRank& rank = printer.sequence_call_order.try_emplace(index, position).first->second;
+  if (printer.is_in_subquery) rank.in_subquery = position;
+}
+
+TypedSql print_function_call(const BoundExpression& call, Printer& printer) {
+  TypedSql value = print_call(call, printer);
+  const bool is_sequence_call = takes_sequence(call.name) || call.name == "lastval";
+  if (is_sequence_call) rank_sequence_call(call, printer);
+  return (printer.is_correlated && is_volatile_function(call.name)) ||
+                 (printer.delays_sequence_calls && is_sequence_call)
+             ? make_null_unless({"pg_for_each_outer_row()"}, std::move(value))
+             : value;
+}
+
 TypedSql print_by_kind(const BoundExpression& node, Printer& printer) {
   switch (node.kind) {
     case kConstant:
@@ -82,11 +101,7 @@ TypedSql print_by_kind(const BoundExpression& node, Printer& printer) {
     case kCast:
       return print_cast(node, printer);
     case kCall:
-      return (printer.is_correlated && is_volatile_function(node.name)) ||
-                     (printer.delays_sequence_calls &&
-                      (takes_sequence(node.name) || node.name == "lastval"))
-                 ? make_null_unless({"pg_for_each_outer_row()"}, print_call(node, printer))
-                 : print_call(node, printer);
+      return print_function_call(node, printer);
     case kGenericCall:
       return print_generic_call(node, printer);
     case kCase:
@@ -149,7 +164,10 @@ TypedSql print_expression(Bound expression, Printer& printer) {
     return printer.level->projected_values.at(expression);
   if (expression->subquery != nullptr && expression->subquery->is_volatile)
     register_volatile_subquery(*expression, printer);
+  const bool was_in_subquery = printer.is_in_subquery;
+  printer.is_in_subquery |= expression->subquery != nullptr;
   TypedSql value = print_by_kind(*expression, printer);
+  printer.is_in_subquery = was_in_subquery;
   value.is_constant = !expression->flags.is_variable;
   value.is_volatile = expression->flags.is_volatile;
   printer.count_printed_bytes(value.sql.size());

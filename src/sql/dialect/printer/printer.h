@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/dialect/printer/conversion.h"
+#include "sql/dialect/sequence_call_order.h"
 
 /// Prints each construct of the bound tree as DuckDB SQL. A construct that DuckDB cannot compute as
 /// PostgreSQL does throws kFeatureNotSupported.
@@ -104,6 +105,12 @@ struct Printer {
   bool is_correlated = false;
   /// Whether the sequence calls must await an outer row that their query does not read.
   bool delays_sequence_calls = false;
+  /// Whether the current expression is within a subquery of another expression.
+  bool is_in_subquery = false;
+  SequenceCallOrder sequence_call_order;
+  std::size_t sequence_call_count = 0;
+  /// The volatile LIMIT and OFFSET expressions that a WITH query has computed.
+  std::map<Bound, TypedSql> computed_row_counts;
   /// The size of the SQL of the outermost LIMIT.
   std::optional<std::size_t> limit_size;
   std::size_t alias_count = 0;
@@ -205,9 +212,10 @@ std::string format_order_by(std::span<const SortKey> keys);
 
 // query_printing.cpp
 PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use = QueryUse::kRows);
-/// Returns `WITH ... `, or nothing. `depth` is that of the query that has the clause.
+/// Returns `WITH ... `, or nothing. `depth` is that of the query that has the clause. The only
+/// reference to `streamed_table` computes its rows as it reads them.
 std::string print_with(std::span<const BoundCommonTable* const> tables, std::size_t depth,
-                       Printer& printer);
+                       Printer& printer, const BoundCommonTable* streamed_table = nullptr);
 
 // single_row_printing.cpp
 /// DuckDB runs a subquery before the other columns of its row. Returns nothing unless `query` is

@@ -139,12 +139,42 @@ PrintedQuery number_sorted_rows(const PrintedQuery& query, Printer& printer) {
   return hide_order_columns(select_from(source.columns, source.sql), 1, printer);
 }
 
+/// Returns a volatile WITH query of `query` that nothing but the FROM of `query` reads, if LIMIT
+/// can end that early. PostgreSQL computes only the rows that are read.
+const BoundCommonTable* find_streamed_table(const BoundQuery& query) {
+  if (query.limit == nullptr || query.depth > 0 || query.from.size() != 1) return nullptr;
+  const BoundCommonTable* table = query.from[0]->common_table;
+  const bool is_streamed = std::ranges::contains(query.with, table) && !table->is_recursive &&
+                           table->reference_count == 1 && table->query->is_volatile;
+  return is_streamed ? table : nullptr;
+}
+
+/// The SQL of OFFSET and of WITH TIES repeats the row counts. Appends a query that computes the
+/// volatile ones once to the clause `with`.
+void compute_row_counts(const BoundQuery& query, std::string& with, Printer& printer) {
+  if (query.offset == nullptr && !query.keeps_ties) return;
+  std::vector<Bound> counts{query.offset, query.limit};
+  std::erase_if(counts, [](Bound count) { return count == nullptr || !count->flags.is_volatile; });
+  if (counts.empty()) return;
+  if (query.is_correlated())
+    throw_unsupported("a volatile LIMIT or OFFSET in a correlated subquery", counts[0]->position);
+  const std::string name = printer.make_alias();
+  QueryLevel* const outer_level = std::exchange(printer.level, nullptr);
+  with += fmt::format("{} {} AS MATERIALIZED (SELECT {}) ", with.empty() ? "WITH" : ",", name,
+                      format_select_list(print_expressions(counts, printer)));
+  printer.level = outer_level;
+  ++printer.volatile_subquery_count;
+  for (const auto& [index, count] : std::views::enumerate(counts))
+    printer.computed_row_counts[count] = make_sql(kBigintType, "(SELECT o{} FROM {})", index, name);
+}
+
 }  // namespace
 
 PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use) {
   if (query.is_correlated() && query.is_volatile) check_volatile_inputs(query);
   const bool was_correlated = std::exchange(printer.is_correlated, query.is_correlated());
-  const std::string with = print_with(query.with, query.depth, printer);
+  std::string with = print_with(query.with, query.depth, printer, find_streamed_table(query));
+  compute_row_counts(query, with, printer);
   const bool is_order_used =
       query.order_by.empty() &&
       (use == QueryUse::kOrderedRows || query.limit != nullptr || query.offset != nullptr);
@@ -165,7 +195,7 @@ PrintedQuery print_query(const BoundQuery& query, Printer& printer, QueryUse use
 }
 
 std::string print_with(std::span<const BoundCommonTable* const> tables, std::size_t depth,
-                       Printer& printer) {
+                       Printer& printer, const BoundCommonTable* streamed_table) {
   const bool is_recursive = std::ranges::any_of(tables, &BoundCommonTable::is_recursive);
   std::vector<std::string> definitions;
   for (const BoundCommonTable* table : tables) {
@@ -177,14 +207,17 @@ std::string print_with(std::span<const BoundCommonTable* const> tables, std::siz
     // query with one reference is therefore inlined here. So is any of a subquery, because DuckDB
     // misreads a named query of a correlated subquery from a nested one. A volatile query must run
     // only once.
-    const bool is_named = table->query->is_volatile ||
-                          (depth == 0 && (query.order.empty() || table->reference_count > 1));
+    const bool is_named = table != streamed_table &&
+                          (table->query->is_volatile ||
+                           (depth == 0 && (query.order.empty() || table->reference_count > 1)));
     if (is_named && !table->query->order_by.empty()) query = number_sorted_rows(query, printer);
     query.needs_sort |= is_named;
     if (!table->is_recursive && has_output_with_effect(*table->query)) keep_all_columns(query);
     if (table->is_materialized && !table->is_recursive)
       block_fallible_pushdown(*table->query, query, printer);
     std::string body = fmt::format("({})", query.sql);
+    // The conditions of the reader must not change for which rows the volatile calls run.
+    if (table == streamed_table) body = fmt::format("(SELECT * FROM {} OFFSET 0)", body);
     // DuckDB keeps the duplicates of a UNION that could recurse but does not.
     if (is_recursive && !table->is_recursive) body = fmt::format("(SELECT * FROM {})", body);
     if (table->query->is_volatile) ++printer.volatile_subquery_count;

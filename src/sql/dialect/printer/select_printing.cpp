@@ -337,8 +337,11 @@ std::string SelectPrinter::print_distinct() const {
 
 std::string SelectPrinter::print_row_count(Bound count, std::string_view keyword, ErrorCode code) {
   if (count == nullptr) return "NULL";
-  return make_minimum_check(print_expression(count, printer_), 0,
-                            {code, fmt::format("{} must not be negative", keyword)});
+  const auto computed = printer_.computed_row_counts.find(count);
+  return make_minimum_check(computed != printer_.computed_row_counts.end()
+                                ? computed->second
+                                : print_expression(count, printer_),
+                            0, {code, fmt::format("{} must not be negative", keyword)});
 }
 
 void SelectPrinter::add_element_keys(std::vector<SortKey>& keys) const {
@@ -384,7 +387,8 @@ std::string SelectPrinter::print_limits(const std::string& order, bool keeps_ski
     limit = fmt::format("least({}, {})", limit, max_row_count / 2);
   }
   if (&query_ == printer_.statement.query) printer_.limit_size = limit.size();
-  const std::string offset_clause = query_.offset != nullptr ? " OFFSET " + offset : "";
+  const std::string offset_clause =
+      query_.offset != nullptr && !keeps_skipped_rows ? " OFFSET " + offset : "";
   if (has_printed_limit_) return order + offset_clause;
   if (query_.keeps_ties) {
     return fmt::format(" QUALIFY coalesce({0} > 0 AND {1} - coalesce({2}, 0) <= {0}, true){3}{4}",
@@ -419,10 +423,9 @@ PrintedQuery SelectPrinter::assemble_query(std::vector<SortKey> input_order, Que
       .columns = {outputs_.begin(), outputs_.begin() + std::ssize(query_.get_columns())},
       .needs_sort = needs_sort_ && !sorts_rows && !is_in_order};
   // As in PostgreSQL, the rows that OFFSET skips are locked too, so the caller skips them.
-  const bool keeps_skipped_rows = locked_source_ && !query_.keeps_ties;
   if (locked_source_) {
-    const std::string offset = print_row_count(keeps_skipped_rows ? query_.offset : nullptr,
-                                               "OFFSET", ErrorCode::kInvalidRowCountInOffset);
+    const std::string offset =
+        print_row_count(query_.offset, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
     result.columns.push_back(make_duckdb_cast(fmt::format("coalesce({}, 0)", offset), kBigintType));
     result.columns.push_back(printer_.sources[*locked_source_].columns.back());
   }
@@ -438,7 +441,7 @@ PrintedQuery SelectPrinter::assemble_query(std::vector<SortKey> input_order, Que
     }
   }
   const std::string limits =
-      print_limits(sorts_rows ? format_order_by(keys) : "", keeps_skipped_rows);
+      print_limits(sorts_rows ? format_order_by(keys) : "", locked_source_.has_value());
   result.sql = fmt::format("SELECT {}{}{}", select_list, level_.clauses, limits);
   return result;
 }
