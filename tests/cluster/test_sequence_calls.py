@@ -331,8 +331,8 @@ def test_subquery_reads_a_sequence_in_the_order_of_postgresql(connections, state
 def test_volatile_operand_of_in_is_compared_in_the_order_of_postgresql(connections, items, row):
     compare_script(
         connections,
-        f"""CREATE SEQUENCE s; SELECT nextval('s') IN ({items}) FROM generate_series({row}, {row}) n;
-        SELECT currval('s')""",
+        f"""CREATE SEQUENCE s; SELECT nextval('s') IN ({items})
+        FROM generate_series({row}, {row}) n; SELECT currval('s')""",
     )
 
 

@@ -149,13 +149,12 @@ def run_script(system, script):
 
 
 DIFFERENT_SCRIPTS = {
-    "G103": """SELECT EXISTS (SELECT FROM generate_series(1, 5) n
-        WHERE pg_try_advisory_xact_lock(n));
+    "G103": """DECLARE c CURSOR FOR SELECT pg_try_advisory_xact_lock(n)
+        FROM generate_series(1, 5) n; FETCH 1 FROM c;
         SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'""",
-    "G201": """CREATE SEQUENCE s; SELECT * FROM (SELECT nextval('s') FROM generate_series(1, 5)) q
-        LIMIT 1; SELECT nextval('s')""",
-    "G304": """CREATE TABLE t (code char(3) CHECK (code IN ('a', 'b')));
-        ALTER TABLE t ALTER code TYPE varchar(3); INSERT INTO t VALUES ('a ') RETURNING code""",
+    "G201": """CREATE SEQUENCE s; SELECT array_agg((SELECT v FROM
+        (SELECT nextval('s') v FROM generate_series(0, n)) q LIMIT 1)) FROM generate_series(1, 2) n
+        """,
 }
 
 
