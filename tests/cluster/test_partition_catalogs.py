@@ -85,3 +85,24 @@ def test_memory_does_not_grow_with_the_columns_of_partitions(start_cluster):
         ]:
             assert database.execute(query).fetchone() == (expected,)
         assert read_peak_size() - initial_size < 256 << 20
+
+
+@pytest.mark.uninstrumented("creates 40,000 partition tables")
+def test_key_columns_do_not_pair_the_equal_names_of_all_tables(start_cluster):
+    """Billions of such pairs would outlast the statement's timeout."""
+    with start_cluster(replicas=0).connect() as connection:
+        for table in range(20):
+            connection.execute(
+                f"CREATE TABLE t{table} (k int, id int, PRIMARY KEY (k, id)) PARTITION BY LIST (k);"
+                + "".join(
+                    f"CREATE TABLE t{table}_{key} PARTITION OF t{table} FOR VALUES IN ({key});"
+                    for key in range(2000)
+                )
+            )
+        connection.execute(
+            """CREATE TABLE notes (line int, month int,
+                FOREIGN KEY (line, month) REFERENCES t0 (id, k)); SET statement_timeout = '60s'"""
+        )
+        query = """SELECT column_name, position_in_unique_constraint
+            FROM information_schema.key_column_usage WHERE table_name = 'notes' ORDER BY 1"""
+        assert connection.execute(query).fetchall() == [("line", 2), ("month", 1)]

@@ -122,15 +122,14 @@ std::vector<SystemView> declare_derived_views() {
       declare_query({"information_schema", "key_column_usage"},
                     select_from_accessible(fmt::format(R"(
               {}, {}, attname AS column_name, array_position(conkey, attnum) AS ordinal_position,
-              key_position AS position_in_unique_constraint)",
+              array_position(string_to_array(indkey::text, ' '),
+                             confkey[array_position(conkey, attnum)]::text)
+                AS position_in_unique_constraint)",
                                                        kConstraintName, kTableName),
                                            R"(
               JOIN pg_constraint ON conrelid = c.oid AND contype IN ('p', 'u', 'f')
               JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (conkey)
-              LEFT JOIN (SELECT indexrelid, t.attnum AS key_number, i.attnum::integer AS key_position
-                         FROM pg_index JOIN pg_attribute i ON i.attrelid = indexrelid
-                         JOIN pg_attribute t ON t.attrelid = indrelid AND t.attname = i.attname) u
-                ON indexrelid = conindid AND key_number = confkey[array_position(conkey, attnum)])")),
+              LEFT JOIN pg_index ON indexrelid = conindid)")),
       declare_query({"information_schema", "referential_constraints"},
                     select_from_accessible(fmt::format(R"(
               {}, CASE WHEN key_name IS NOT NULL THEN current_database() END
