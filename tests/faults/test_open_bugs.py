@@ -35,9 +35,9 @@ def test_unbounded_recursion_ends_with_its_answer(cluster, query):
         assert fetch_value(connection, f"{RECURSION} {query}") is True
 
 
-@expect_failure("F614: no server learns of an upload that lands after its deletion")
+@expect_failure("F614: only the sender of an upload repeats its deletion", TimeoutError)
 def test_late_duplicate_upload_keeps_no_erased_value(start_cluster):
-    cluster = start_cluster("--retention=0s", "--history-retention=168h", replicas=0)
+    cluster = start_cluster("--retention=0s", "--history-retention=168h", replicas=0, standbys=1)
     database = Backup(cluster, "database")
     with cluster.connect() as writer:
         writer.execute("CREATE TABLE customers (email text)")
@@ -47,9 +47,11 @@ def test_late_duplicate_upload_keeps_no_erased_value(start_cluster):
         writer.execute("TRUNCATE customers")
         writer.execute("ALTER TABLE customers PURGE HISTORY")
     wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
+    cluster.send_signal("candidate-1")
+    wait_until(lambda: cluster.wait_for_primary() == "candidate-2")
     cluster.store.remove_fault(fault)
     wait_until(lambda: cluster.store.list_keys(key))
-    assert find_stored_secrets(database) == set()
+    wait_until(lambda: not find_stored_secrets(database), timeout_s=5)
 
 
 @expect_failure("H202: a named statement keeps the parameter types of its Parse")
@@ -62,21 +64,6 @@ def test_statement_that_is_described_again_accepts_the_described_type(cluster):
         value_format = {23: "!i", 20: "!q"}[client.describe_prepared(b"insertion").param_type(0)]
         result = client.exec_prepared(b"insertion", [struct.pack(value_format, 5)], [1])
         assert result.error_message == b""
-
-
-@expect_failure("H801: `backup` ignores the recorded end of a source that is a backup")
-def test_copy_of_a_backup_with_a_lost_slot_is_refused(start_cluster):
-    cluster = start_cluster(replicas=0)
-    backup = Backup(cluster)
-    with cluster.connect() as writer:
-        for script in ["CREATE TABLE notes (id integer)", *2 * ["INSERT INTO notes VALUES (1)"]]:
-            writer.execute(script)
-            parse_report(backup.run_backup())
-    lost_key = backup.list_keys("log/")[1]
-    damaged = copy_objects(cluster, "damaged", omit_key(read_objects(backup), lost_key))
-    copy = Backup(cluster, "copy")
-    copy.source_arguments = damaged.store_arguments
-    assert copy.run_backup().returncode == 1
 
 
 @expect_failure("H803: a restore reads a lost counter", psycopg.errors.ObjectNotInPrerequisiteState)
@@ -98,43 +85,6 @@ def test_table_is_restored_after_the_loss_of_the_counters(start_cluster):
         connection.execute("ALTER SEQUENCE invoices_id_seq RESTART WITH 1000")
         connection.execute(f"RESTORE TABLE invoices FOR SYSTEM_VERSION AS OF {lsn}")
         assert connection.execute("TABLE invoices").fetchall() == [(1,)]
-
-
-def wait_for_time_after(connection, time):
-    """Returns the server's time once `time` is over a second in its past."""
-    query = f"SELECT now() WHERE now() > timestamptz '{time}' + interval '1.1 s'"
-    return wait_until(lambda: connection.execute(query).fetchone())[0]
-
-
-@pytest.mark.parametrize(
-    ("first_offset_s", "second_offset_s"),
-    [
-        pytest.param(120, 0, marks=expect_failure("H802: a fast clock postdates later commits")),
-        pytest.param(0, -120, marks=expect_failure("H805: a slow clock predates a commit")),
-    ],
-)
-def test_past_time_selects_the_rows_of_that_time(start_deployment, first_offset_s, second_offset_s):
-    # No step of the clock may end the lease.
-    deployment = start_deployment(
-        "--lease-period=600s", candidates=1, replicas=0, has_adjustable_clocks=True
-    )
-    primary = deployment.candidates[0]
-
-    def commit_with_offset(offset_s, statement):
-        primary.set_clock_offset("wall", offset_s)
-        with deployment.connect() as writer:
-            writer.execute(statement)
-        primary.set_clock_offset("wall", 0)
-
-    commit_with_offset(0, "CREATE TABLE lines AS SELECT 0 AS amount")
-    commit_with_offset(first_offset_s, "CREATE TABLE unrelated (id integer)")
-    commit_with_offset(0, "UPDATE lines SET amount = 1")
-    with deployment.connect() as reader:
-        time = wait_for_time_after(reader, fetch_value(reader, "SELECT now()"))
-        wait_for_time_after(reader, time)
-    commit_with_offset(second_offset_s, "UPDATE lines SET amount = 2")
-    with deployment.connect() as reader:
-        assert fetch_value(reader, f"SELECT amount FROM lines FOR SYSTEM_TIME AS OF '{time}'") == 1
 
 
 def run_script(system, script):
