@@ -155,7 +155,7 @@ Status ImportLedger::remove_imported_objects(SqlClient& client, std::vector<Obje
                       "them again, run DELETE FROM {} WHERE {}",
                       target_.quoted_name, quoted_name_, own_condition_);
   }
-  if (imported_count > 0) RETURN_IF_ERROR(check_anonymous_entries(client));
+  if (imported_count > 0) RETURN_IF_ERROR(check_uncertain_entries(client));
   ASSIGN_OR_RETURN(const std::vector<ForeignEntry> entries, fetch_foreign_entries(client, objects));
   if (entries.empty()) return {};
   // No table had the rows of these objects before their oldest entry.
@@ -181,20 +181,29 @@ Status ImportLedger::check_inherited_entries(SqlClient& client,
   return {};
 }
 
-Status ImportLedger::check_anonymous_entries(SqlClient& client) const {
+Status ImportLedger::check_uncertain_entries(SqlClient& client) const {
   if (!has_identity_columns_) return {};
+  const std::string identity = quote_literal(target_.identity);
+  // The entries that a user has copied have no identity either.
+  const std::string condition = fmt::format(
+      "{0} AND url <> '' AND coalesce(split_part(table_identity, ' ', 1) <> {1}, "
+      "NOT EXISTS (SELECT 1 FROM {2} WHERE {0} AND table_identity IS NOT NULL))",
+      own_condition_, identity, quoted_name_);
   const std::string sql = fmt::format(
-      "SELECT max(imported_at) FROM {} WHERE {} AND url <> '' HAVING count(table_identity) = 0",
-      quoted_name_, own_condition_);
-  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {}));
-  if (rows.empty() || rows[0].at(0).empty()) return {};
+      "SELECT newest, EXISTS (SELECT 1 FROM {0} WHERE table_name = $1 AND table_oid <> {2} AND "
+      "imported_at > newest AND split_part(table_identity, ' ', 1) <> {3}) FROM (SELECT "
+      "max(imported_at) AS newest FROM {0} WHERE {1}) entries",
+      quoted_name_, condition, target_.oid, identity);
+  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {target_.name}));
+  if (rows.at(0).at(0).empty()) return {};
   ASSIGN_OR_RETURN(const RowHistory history, RowHistory::fetch(client, target_, rows[0][0]));
-  if (!history.starts_empty) return {};
+  if (!history.starts_empty && rows[0].at(1) != "t") return {};
   return make_error(ErrorCode::kDataException,
                     "the entries of {0} are older than its rows, so they may be those of a table "
                     "that had its OID; if it lacks their rows, add 4294967296 to their table_oid; "
-                    "if it has them, run UPDATE {1} SET table_identity = 'confirmed' WHERE {2}",
-                    target_.quoted_name, quoted_name_, own_condition_);
+                    "if it has them, run UPDATE {1} SET table_identity = {2} || "
+                    "coalesce(substring(table_identity FROM ' .*'), '') WHERE {3}",
+                    target_.quoted_name, quoted_name_, identity, condition);
 }
 
 std::string ImportLedger::make_foreign_condition(const std::string& quoted_ledger_name,

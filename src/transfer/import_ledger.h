@@ -80,9 +80,9 @@ class ImportLedger {
   /// Fails if an entry that the table has inherited with its OID has the key of one of `objects`.
   [[nodiscard]] Status check_inherited_entries(SqlClient& client,
                                                std::span<const ObjectInput> objects) const;
-  /// Release 3 recorded no identity. Fails if the table has only such entries, and its history
-  /// shows that it was created or emptied after them.
-  [[nodiscard]] Status check_anonymous_entries(SqlClient& client) const;
+  /// An entry of release 3 or of another database has only the table's OID, and at best its name.
+  /// Fails if the table was created or emptied after such entries, or if a later one had its name.
+  [[nodiscard]] Status check_uncertain_entries(SqlClient& client) const;
   /// Searches every ledger that the user may read. Omits the entries that are older than the
   /// table's entry with an empty URL. The oldest comes first.
   Result<std::vector<ForeignEntry>> fetch_foreign_entries(

@@ -2,6 +2,7 @@
 
 import pytest
 from support.object_source import MONTH_FILES, MONTH_ROWS
+from support.rewriting_proxy import start_rewriting_proxy
 from support.statements import copy_in, copy_out
 
 
@@ -59,3 +60,50 @@ def test_corrected_file_loads_after_the_deletion_of_either_entry(
     source.run_import(key="month=1", table=reloaded_table)
     assert "imported 0 rows" in source.run_import()
     assert source.read_rows() == [(1, 9), (2, 2)]
+
+
+@pytest.mark.parametrize("has_later_namesake", [False, True])
+def test_refuses_the_entries_of_a_namesake_in_another_database(
+    database, source, has_later_namesake
+):
+    """A restored dump can give a table the OID of the dropped one that had its name."""
+    source.write_objects(MONTH_FILES)
+    source.run_import(key="month=1")
+    source.run_import(key="month=2")
+    database.execute(
+        """UPDATE fenceline_imported_files SET table_identity = 'other/1'
+        WHERE table_oid = 'target'::regclass::oid::bigint"""
+    )
+    assert "imported 0 rows" in source.run_import(key="month=1")
+    if has_later_namesake:
+        database.execute(
+            "INSERT INTO fenceline_imported_files VALUES (1, %s, '', now(), 'target', 'other/2')",
+            [source.url],
+        )
+    else:
+        database.execute("CREATE TABLE source AS TABLE target; DROP TABLE target")
+        database.execute("CREATE TABLE target (LIKE source)")
+        database.execute(
+            f"""INSERT INTO target TABLE source; UPDATE fenceline_imported_files
+            SET table_oid = 'target'::regclass::oid::bigint
+            WHERE table_identity = 'other/1' AND starts_with(url, '{source.url}')"""
+        )
+    source.run_import(key="month=3")
+    output = source.run_import(exit_status=1)
+    database.execute(output.partition(", run ")[2])
+    assert "imported 0 rows" in source.run_import()
+
+
+def test_batch_that_spans_the_entry_of_another_table_is_its_own(cluster, database, source):
+    source.write_objects(MONTH_FILES)
+    database.execute("CREATE TABLE source (LIKE target); INSERT INTO target VALUES (1, 0)")
+
+    def import_before_commit(data):
+        if b"COMMIT\0" in data:
+            source.run_import(key="month=2", table="source")
+        return data
+
+    with start_rewriting_proxy(cluster.dsns["candidate-1"], import_before_commit) as dsn:
+        source.run_import(key="month=1", dsn=dsn)
+    source.run_import()
+    assert source.read_rows() == [(1, 0), *MONTH_ROWS]
