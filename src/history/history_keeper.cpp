@@ -108,14 +108,14 @@ Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request
   co_return co_await plan_purge(later_reader, request.names, has_transfers, cleared_tables);
 }
 
-Task<Status> HistoryKeeper::add_orphans(PurgePlan& plan, TransactionId end) {
+Task<Result<bool>> HistoryKeeper::add_orphans(PurgePlan& plan, TransactionId end) {
   const HistoryReader reader(make_store_loader(reader_), catalog_);
   CO_ASSIGN_OR_RETURN(const auto orphans,
                       co_await find_orphaned_objects(
                           reader, writer_, end, kMaxPurgedObjectCount - plan.step.garbage.size()));
   plan.report.keeps_orphans = !orphans;
-  if (orphans) std::ranges::copy(*orphans, std::back_inserter(plan.step.garbage));
-  co_return Status();
+  if (orphans) std::ranges::copy(orphans->objects, std::back_inserter(plan.step.garbage));
+  co_return orphans && !orphans->has_future_orphans;
 }
 
 Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) {
@@ -124,8 +124,15 @@ Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) 
   if (state->index->has_orphans())
     CO_RETURN_IF_ERROR(co_await commit_step(HistoryStep(*state), nullptr));
   CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await prepare_purge(request));
-  if (state->index->has_orphans())
-    CO_RETURN_IF_ERROR(co_await add_orphans(plan, state->first_open_transaction));
+  bool has_all_orphans = false;
+  if (state->index->has_orphans()) {
+    CO_ASSIGN_OR_RETURN(has_all_orphans, co_await add_orphans(plan, state->first_open_transaction));
+  } else if (plan.has_damaged_garbage) {
+    HistoryStep step(*catalog_.get_history());
+    step.update.mutable_index()->set_has_orphans(true);
+    CO_RETURN_IF_ERROR(co_await commit_step(std::move(step), nullptr));
+    co_return co_await run_purge(request);
+  }
   // The first record ends the versions. Children precede their parents, so that a repetition of an
   // interrupted purge finds the objects that remain.
   std::vector<Garbage> garbage = std::exchange(plan.step.garbage, {});
@@ -143,7 +150,7 @@ Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) 
   }
   while (status && !remaining.empty())
     status = co_await commit_purge_step(HistoryStep(*catalog_.get_history()), remaining);
-  if (status && state->index->has_orphans() && !plan.report.keeps_orphans) {
+  if (status && has_all_orphans) {
     HistoryStep step(*catalog_.get_history());
     step.update.mutable_index()->clear_has_orphans();
     status = co_await commit_step(std::move(step), nullptr);

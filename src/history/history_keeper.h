@@ -56,8 +56,9 @@ class HistoryKeeper {
   Task<Status> run_due_steps();
   /// Drops merged segments, and changes nothing else.
   Task<Result<PurgePlan>> prepare_purge(const PurgeRequest& request);
-  /// No reference shows whose rows an orphan has, so each purge takes all.
-  Task<Status> add_orphans(PurgePlan& plan, TransactionId end);
+  /// No reference shows whose rows an orphan has, so each purge takes all. Returns whether no
+  /// later purge needs to search.
+  Task<Result<bool>> add_orphans(PurgePlan& plan, TransactionId end);
   Task<Result<PurgeReport>> run_purge(const PurgeRequest& request);
   /// Logs `step` with the first part of `garbage`, and removes that part.
   Task<Status> commit_purge_step(HistoryStep step, std::span<const Garbage>& garbage);

@@ -80,8 +80,11 @@ Task<Result<std::vector<Garbage>>> ObjectMarks::select_tree(ObjectReference root
                                                             bool is_in_large_tree) {
   const auto children = co_await load_child_objects(load_object_, root);
   if (!children && children.error().code != ErrorCode::kNotFound &&
-      !is_accepted_loss(root.id, children.error()))
-    co_return std::unexpected(children.error());
+      !is_accepted_loss(root.id, children.error())) {
+    if (!accepts_damaged_garbage_ || !is_object_damage(children.error()))
+      co_return std::unexpected(children.error());
+    has_damaged_garbage_ = true;
+  }
   std::vector<Garbage> subtrees;
   if (children) {
     for (const ObjectReference& child : *children)

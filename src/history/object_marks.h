@@ -21,6 +21,11 @@ class ObjectMarks {
   /// From now on, an object of `HistoryState::lost_objects` that is still damaged has no children.
   void accept_losses(const HistoryState& state) { lost_objects_ = state.lost_objects; }
 
+  /// From now on, a damaged object that `select_garbage` reaches has no children.
+  void accept_damaged_garbage() { accepts_damaged_garbage_ = true; }
+  /// Whether that has happened, so that those children can become orphans.
+  bool has_damaged_garbage() const { return has_damaged_garbage_; }
+
   /// Marks everything that `roots` reference. Reads each metadata object once, and no block.
   Task<Status> mark_trees(std::vector<TableObject> roots);
   void add_marks(const ObjectMarks& other) {
@@ -69,6 +74,8 @@ class ObjectMarks {
   std::vector<ObjectReference> summaries_;
   std::map<ObjectId, TableObject> retained_roots_;
   bool keeps_large_trees_ = true;
+  bool accepts_damaged_garbage_ = false;
+  bool has_damaged_garbage_ = false;
 };
 
 /// Like `read_child_objects`.

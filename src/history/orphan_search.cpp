@@ -10,11 +10,14 @@ namespace {
 
 constexpr Duration kPageTimeout = std::chrono::minutes(1);
 
-Task<Status> mark_retained_objects(const HistoryReader& reader, ObjectMarks& marks) {
+/// Returns `Orphans::has_future_orphans`.
+Task<Result<bool>> mark_retained_objects(const HistoryReader& reader, ObjectMarks& marks) {
   const HistoryState& state = reader.get_state();
   std::vector<TableObject> roots;
   // A release needs these to reach their older children. Some can be collected already.
   std::vector<Garbage> unlinked_trees;
+  std::vector<Garbage> former_versions;
+  std::vector<Garbage> released_objects;
   const auto append_root = [&](const proto::ObjectReference& message) {
     if (const auto object = decode_reference(message)) roots.push_back({TableId(), *object});
   };
@@ -25,9 +28,12 @@ Task<Status> mark_retained_objects(const HistoryReader& reader, ObjectMarks& mar
   };
   scan.visit_commit = [&](const proto::HistoryCommit& commit) {
     for (const proto::TableChange& change : commit.undo_changes()) {
-      if (!state.is_purged(TableId{change.table_id()}, Lsn{commit.lsn() - 1}))
-        append_root(change.new_entry().version());
+      const auto version = decode_reference(change.new_entry().version());
+      if (!version || state.is_purged(TableId{change.table_id()}, Lsn{commit.lsn() - 1})) continue;
+      roots.push_back({TableId(), *version});
+      former_versions.push_back({*version, true});
     }
+    std::ranges::copy(list_unlinked_objects(commit), std::back_inserter(released_objects));
     for (const proto::ObjectReference& message : commit.unused_trees()) {
       if (const auto root = decode_reference(message)) unlinked_trees.push_back({*root, true});
     }
@@ -40,21 +46,36 @@ Task<Status> mark_retained_objects(const HistoryReader& reader, ObjectMarks& mar
   // The operator may yet repair a partition that still exists.
   CO_RETURN_IF_ERROR(co_await marks.mark_trees(std::move(current_roots)));
   marks.accept_losses(state);
+  marks.accept_damaged_garbage();
+  ObjectMarks linked_marks = marks;
   CO_RETURN_IF_ERROR(co_await marks.mark_trees(std::move(roots)));
   CO_RETURN_IF_ERROR(co_await marks.select_garbage(std::move(unlinked_trees)));
-  co_return Status();
+  for (const proto::HistoryPurge& purge : state.index->purges())
+    std::ranges::copy(decode_garbage(purge.unlinked_objects()),
+                      std::back_inserter(released_objects));
+  // A commit unlinks a version or a page by itself. A mark would hide its children from the search.
+  std::set<ObjectId> single_objects;
+  std::erase_if(released_objects, [&](const Garbage& garbage) {
+    if (!garbage.is_recursive) single_objects.insert(garbage.object.id);
+    return !garbage.is_recursive;
+  });
+  CO_RETURN_IF_ERROR(co_await linked_marks.select_garbage(std::move(released_objects)));
+  CO_ASSIGN_OR_RETURN(const std::vector<Garbage> remaining,
+                      co_await linked_marks.list_garbage(std::move(former_versions)));
+  co_return std::ranges::any_of(remaining, [&](const Garbage& garbage) {
+    return !single_objects.contains(garbage.object.id);
+  });
 }
 
 }  // namespace
 
-Task<Result<std::optional<std::vector<Garbage>>>> find_orphaned_objects(const HistoryReader& reader,
-                                                                        ObjectWriter& lister,
-                                                                        TransactionId end,
-                                                                        std::size_t max_count) {
+Task<Result<std::optional<Orphans>>> find_orphaned_objects(const HistoryReader& reader,
+                                                           ObjectWriter& lister, TransactionId end,
+                                                           std::size_t max_count) {
   ObjectMarks marks(reader.get_loader());
-  const Status status = co_await mark_retained_objects(reader, marks);
-  if (!status && is_object_damage(status.error())) co_return std::nullopt;
-  CO_RETURN_IF_ERROR(status);
+  const Result<bool> has_future_orphans = co_await mark_retained_objects(reader, marks);
+  if (!has_future_orphans && is_object_damage(has_future_orphans.error())) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(has_future_orphans);
   std::vector<Garbage> orphans;
   for (std::string start_after;;) {
     const RequestOptions options{RequestClass::kCollection, make_deadline(kPageTimeout)};
@@ -66,7 +87,8 @@ Task<Result<std::optional<std::vector<Garbage>>>> find_orphaned_objects(const Hi
       if (id && id->transaction < end && !marks.is_marked(*id)) orphans.push_back({{*id}});
     }
     if (orphans.size() > max_count) co_return std::nullopt;
-    if (!page.is_truncated || page.objects.empty()) co_return orphans;
+    if (!page.is_truncated || page.objects.empty())
+      co_return Orphans{std::move(orphans), *has_future_orphans};
     start_after = page.objects.back().key;
   }
 }

@@ -36,6 +36,7 @@ class PurgePlanner {
         has_transfers_(has_transfers && !state_.index->has_lost_transfers()),
         cleared_tables_(std::move(cleared_tables)) {
     retained_objects_.accept_losses(state_);
+    retained_objects_.accept_damaged_garbage();
   }
 
   Task<Result<PurgePlan>> plan_step(const std::vector<QualifiedName>& names) {
@@ -73,6 +74,7 @@ class PurgePlanner {
       if (!plan.merged_tables.empty()) co_return plan;
     }
     CO_ASSIGN_OR_RETURN(plan.step.garbage, co_await select_garbage());
+    plan.has_damaged_garbage = retained_objects_.has_damaged_garbage();
     if (plan.step.garbage.size() > kMaxPurgedObjectCount) co_return make_size_error();
     plan.step.update.set_max_restore_lsn(snapshot_.get_lsn().value);
     proto::HistoryIndex& index = *plan.step.update.mutable_index();
@@ -218,6 +220,8 @@ class PurgePlanner {
   /// The transaction of an unused tree can also have changed a table that is not marked.
   Task<Result<bool>> has_only_purged_children(ObjectReference root) const {
     const auto children = co_await load_child_objects(reader_.get_loader(), root);
+    // Nothing can reach the children of a damaged object any more.
+    if (!children && children.error().code == ErrorCode::kCorruptData) co_return true;
     if (!children && children.error().code != ErrorCode::kNotFound)
       co_return std::unexpected(children.error());
     co_return children.has_value() &&
