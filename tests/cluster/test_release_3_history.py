@@ -58,3 +58,13 @@ def test_partition_is_restored_across_a_new_key(admin):
         admin.execute("INSERT INTO keyed VALUES (2, 1, 0)")
     with expect_error("42804"):
         admin.execute(f"RESTORE TABLE rewritten PARTITION m2 {admin.past}")
+
+
+@pytest.mark.parametrize("admin", ["release_3_keys"], indirect=True)
+def test_rewrite_of_an_empty_or_an_intermediate_table_is_noticed(admin):
+    (lsn,) = admin.execute("TABLE later_positions").fetchone()
+    restore = f"RESTORE TABLE {{}} PARTITION m1 FOR SYSTEM_VERSION AS OF {lsn}"
+    admin.execute(restore.format("extended"))
+    for table in ("reloaded", "recreated"):
+        with expect_error("42804"):
+            admin.execute(restore.format(table))

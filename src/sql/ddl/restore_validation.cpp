@@ -26,15 +26,18 @@ struct UnrecordedChange {
   std::vector<std::string> partition_names;
 };
 
-/// Returns null if the version is not readable.
-Task<Result<std::shared_ptr<const TableVersion>>> load_past_version(const StatementContext& context,
-                                                                    TableId table, Lsn lsn) {
+/// Returns nothing if the version is not readable.
+Task<Result<std::optional<TableState>>> load_past_version(const StatementContext& context,
+                                                          TableId table, Lsn lsn) {
   CO_ASSIGN_OR_RETURN(const auto snapshot, co_await context.history->load_snapshot(
                                                lsn, context.settings->replay_timeout,
                                                *context.interruption, context.memory));
   const TableEntry* entry = snapshot->find_table(table);
-  if (entry == nullptr || context.catalog->get_history()->is_purged(table, lsn)) co_return nullptr;
-  co_return co_await context.catalog->load_table(*entry, context.interruption.get());
+  if (entry == nullptr || context.catalog->get_history()->is_purged(table, lsn))
+    co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(auto version,
+                      co_await context.catalog->load_table(*entry, context.interruption.get()));
+  co_return TableState{*entry, std::move(version)};
 }
 
 Task<Result<std::vector<ObjectId>>> list_block_ids(const StatementContext& context,
@@ -51,18 +54,32 @@ Task<Result<std::vector<ObjectId>>> list_block_ids(const StatementContext& conte
   co_return ids;
 }
 
+bool is_same_structure(const TableVersion& left, const TableVersion& right) {
+  const auto get_records = [](const auto& page) -> const std::string& {
+    return page->get_records();
+  };
+  return *left.definition == *right.definition &&
+         std::ranges::equal(left.partitions.get_pages(), right.partitions.get_pages(), {},
+                            get_records, get_records);
+}
+
 /// The index of a key also changes the manifests, but keeps the blocks.
 Task<Result<bool>> may_have_rewritten(const StatementContext& context,
-                                      const UnrecordedChange& change) {
-  if (change.partition_names.empty()) co_return true;
+                                      const UnrecordedChange& change, bool is_retyped) {
+  if (change.partition_names.empty() && is_retyped) co_return true;
   CO_ASSIGN_OR_RETURN(const auto before,
                       co_await load_past_version(context, change.table, Lsn{change.lsn.value - 1}));
   CO_ASSIGN_OR_RETURN(const auto after,
                       co_await load_past_version(context, change.table, change.lsn));
-  if (!before || !after) co_return true;
+  if (!before || !after) co_return !change.partition_names.empty();
+  // A conversion to the same type leaves no trace in a table without rows, unlike other actions.
+  if (change.partition_names.empty())
+    co_return before->entry.name ==
+        after->entry.name&& is_same_structure(*before->version, *after->version);
   for (const std::string& name : change.partition_names) {
-    CO_ASSIGN_OR_RETURN(const auto former_ids, co_await list_block_ids(context, *before, name));
-    CO_ASSIGN_OR_RETURN(const auto ids, co_await list_block_ids(context, *after, name));
+    CO_ASSIGN_OR_RETURN(const auto former_ids,
+                        co_await list_block_ids(context, *before->version, name));
+    CO_ASSIGN_OR_RETURN(const auto ids, co_await list_block_ids(context, *after->version, name));
     if (ids != former_ids) co_return true;
   }
   co_return false;
@@ -119,12 +136,14 @@ Task<Status> check_unrecorded_rewrites(const StatementContext& context, const Ta
   const bool is_retyped = has_retyped_column(table.get_definition(), *past.version->definition);
   const auto may_rewrite = [&](const proto::HistoryOperation& operation) {
     const TableId id{operation.table_id()};
-    if ((id != table.get_id() && id != past.entry.id) ||
-        !operation.operation().contains("ALTER TABLE")) {
-      return false;
-    }
+    // Each drop and restore gives the name another ID.
+    const QualifiedName name{operation.schema(), operation.table_name()};
+    const bool is_same_table =
+        id == table.get_id() || id == past.entry.id ||
+        (past.entry.id != table.get_id() && (name == table.get_name() || name == past.entry.name));
+    if (!is_same_table || !operation.operation().contains("ALTER TABLE")) return false;
     // The row of a whole table stands for a commit that has changed no partition's rows.
-    if (operation.partition_name().empty()) return operation.rows_before() == 0 && is_retyped;
+    if (operation.partition_name().empty()) return operation.rows_before() == 0;
     return operation.rows_before() > 0 && operation.rows_after() > 0;
   };
   std::vector<UnrecordedChange> changes;
@@ -147,7 +166,8 @@ Task<Status> check_unrecorded_rewrites(const StatementContext& context, const Ta
   };
   CO_RETURN_IF_ERROR(co_await context.history->scan_commits(scan, *context.interruption));
   for (const UnrecordedChange& change : changes) {
-    CO_ASSIGN_OR_RETURN(const bool is_rewrite, co_await may_have_rewritten(context, change));
+    CO_ASSIGN_OR_RETURN(const bool is_rewrite,
+                        co_await may_have_rewritten(context, change, is_retyped));
     if (!is_rewrite) continue;
     co_return make_error(
         ErrorCode::kDatatypeMismatch,

@@ -6,6 +6,7 @@
 #include "history/history_reader.h"
 #include "history/history_service.h"
 #include "log/log_format.h"
+#include "sql/query/system_definition.h"
 
 namespace fenceline::ddl {
 namespace {
@@ -23,6 +24,13 @@ bool may_write_rows(const proto::HistoryCommit& commit, const std::set<TableId>&
 }
 
 }  // namespace
+
+bool is_trusted_copy(const StatementContext& context, const TableDefinition& copy,
+                     const TableDefinition& original) {
+  const auto* owner = context.authorization->system->find_user(copy.owner);
+  return copy.owner == original.owner || copy.owner == context.authorization->user_id ||
+         (owner != nullptr && owner->second.is_superuser);
+}
 
 Int128 get_next_value(const SequenceDefinition& sequence, SequencePosition position) {
   return Int128{position.value} + (position.is_called ? sequence.increment : 0);
@@ -76,23 +84,29 @@ Task<Result<std::map<std::string, SequenceDefinition>>> SequenceHistory::load_co
     const StatementContext& context, std::span<const TableEntry> sources) const {
   const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
   const std::shared_ptr<const HistoryState> state = context.catalog->get_history();
-  std::vector<TableEntry> entries;
+  std::map<std::string, SequenceDefinition> counters;
   for (const TableEntry& source : sources) {
-    if (const TableEntry* entry = snapshot->find_table(source.id)) entries.push_back(*entry);
+    std::vector<TableEntry> entries;
+    const TableEntry* current = snapshot->find_table(source.id);
+    if (current != nullptr) entries.push_back(*current);
     for (const TableEntry& entry : replaced_entries_) {
-      const bool is_dropped_copy = entry.name == source.name && !snapshot->find_table(entry.id);
+      const bool is_dropped_copy =
+          current == nullptr && entry.name == source.name && !snapshot->find_table(entry.id);
       if ((entry.id == source.id || is_dropped_copy) &&
           !state->is_purged(entry.id, past_snapshot_->get_lsn())) {
         entries.push_back(entry);
       }
     }
-  }
-  std::map<std::string, SequenceDefinition> counters;
-  for (const TableEntry& entry : entries) {
-    CO_ASSIGN_OR_RETURN(const auto version,
-                        co_await context.catalog->load_table(entry, context.interruption.get()));
-    if (const auto& sequence = version->definition->sequence)
-      counters.emplace(sequence->counter_id, *sequence);
+    // A copy is newer than its original.
+    std::shared_ptr<const TableDefinition> original;
+    for (const TableEntry& entry : entries) {
+      CO_ASSIGN_OR_RETURN(const auto version,
+                          co_await context.catalog->load_table(entry, context.interruption.get()));
+      const TableDefinition& relation = *version->definition;
+      if (entry.id == source.id) original = version->definition;
+      if (relation.sequence && original && is_trusted_copy(context, relation, *original))
+        counters.emplace(relation.sequence->counter_id, *relation.sequence);
+    }
   }
   co_return counters;
 }

@@ -22,8 +22,9 @@ class SequenceHistory {
                                                     std::set<TableId> tables);
 
   /// Returns the first value of `target` after all that `sources` have returned, and the dropped
-  /// sequences of their names. It ignores the present position of the counter of `target`, and
-  /// returns nothing if there is no other. The value can exceed the limit of `target`.
+  /// sequences that have taken the name of a dropped source. It ignores the present position of the
+  /// counter of `target`, and returns nothing if there is no other. The value can exceed the limit
+  /// of `target`.
   Task<Result<std::optional<Int128>>> find_unused_value(const StatementContext& context,
                                                         const SequenceDefinition& target,
                                                         std::span<const TableEntry> sources) const;
@@ -51,6 +52,11 @@ class SequenceHistory {
   /// Release 3 recorded none of those.
   bool has_unrecorded_rewinds_ = false;
 };
+
+/// The owner of a copy can move or drop it. So a restore relies only on a copy of the current user,
+/// of a superuser, or of the owner of `original`.
+bool is_trusted_copy(const StatementContext& context, const TableDefinition& copy,
+                     const TableDefinition& original);
 
 /// The value that `sequence` returns after `position`, unless that exceeds its limit.
 Int128 get_next_value(const SequenceDefinition& sequence, SequencePosition position);

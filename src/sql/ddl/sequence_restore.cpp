@@ -7,6 +7,7 @@
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/query/sequence_access.h"
+#include "sql/query/system_definition.h"
 #include "sql/query/table_locking.h"
 
 namespace fenceline::ddl {
@@ -141,10 +142,22 @@ class SequenceRestore {
         co_await SequenceHistory::load_changes(context_, past_snapshot_, entries, tables));
     std::map<std::string, std::string> new_names;
     for (const PastSequence& sequence : sequences) {
-      CO_ASSIGN_OR_RETURN(const QualifiedName name, co_await restore_sequence(sequence, history));
-      new_names[quote_qualified_name(sequence.relation.entry.name)] = quote_qualified_name(name);
+      CO_ASSIGN_OR_RETURN(const auto name, co_await restore_sequence(sequence, history));
+      new_names[quote_qualified_name(sequence.relation.entry.name)] =
+          name.transform(quote_qualified_name).value_or("");
     }
+    const auto is_omitted = [&](const std::string& name) {
+      return new_names.contains(name) && new_names.at(name).empty();
+    };
     for (ColumnDefinition& column : table_.edit_definition().columns) {
+      if (std::ranges::any_of(list_sequence_names(column.default_expression), is_omitted)) {
+        environment_.notices.push_back(
+            {.message =
+                 fmt::format("the default of column \"{}\" is not restored, because you had no "
+                             "privilege on its dropped sequence",
+                             column.name)});
+        column.default_expression.clear();
+      }
       column.default_expression =
           replace_sequence_names(column.default_expression, [&](const std::string& name) {
             return new_names.contains(name) ? new_names.at(name) : name;
@@ -198,16 +211,52 @@ class SequenceRestore {
     return sources;
   }
 
-  /// Returns the name of the sequence that stands for `sequence` from now on.
-  Task<Result<QualifiedName>> restore_sequence(const PastSequence& sequence,
-                                               const SequenceHistory& history) {
+  /// Returns the name of the sequence that stands for `sequence` from now on. Returns nothing if it
+  /// needs a copy, which would reveal its position to a user without a privilege on it.
+  Task<Result<std::optional<QualifiedName>>> restore_sequence(const PastSequence& sequence,
+                                                              const SequenceHistory& history) {
     CO_ASSIGN_OR_RETURN(const auto successor, co_await lock_successor(sequence));
-    if (!successor) co_return co_await copy_sequence(sequence, history);
-    if (sequence.is_owned) CO_RETURN_IF_ERROR(co_await adopt_sequence(*successor, sequence));
-    const std::vector<TableEntry> sources{sequence.relation.entry};
+    if (!successor) {
+      if (!sequence.is_owned &&
+          get_privileges(*context_.authorization, *sequence.relation.version->definition) == 0)
+        co_return std::nullopt;
+      CO_ASSIGN_OR_RETURN(QualifiedName name, co_await copy_sequence(sequence, history));
+      co_return name;
+    }
+    std::vector<TableEntry> sources{sequence.relation.entry};
+    if (sequence.is_owned) {
+      CO_RETURN_IF_ERROR(co_await adopt_sequence(*successor, sequence));
+    } else if (successor->entry.id != sequence.relation.entry.id) {
+      CO_RETURN_IF_ERROR(co_await mark_as_copy(*successor, sequence));
+      sources = list_sources(sequence);
+    }
     CO_RETURN_IF_ERROR(co_await skip_used_values(environment_, history, table_.get_id(),
                                                  successor->entry.id, sources));
     co_return successor->entry.name;
+  }
+
+  /// Lets the other tables that shared `sequence` find `successor`.
+  Task<Status> mark_as_copy(const TableState& successor, const PastSequence& sequence) {
+    const auto can_mark = [&](const TableState& relation) {
+      return get_sequence(relation).original_id == TableId() &&
+             check_privileges(*context_.authorization, *relation.version->definition, "",
+                              kOwnership);
+    };
+    if (!can_mark(successor)) co_return Status();
+    CO_ASSIGN_OR_RETURN(const auto locked,
+                        co_await lock_relation_by_id(context_, successor.entry.id));
+    if (!locked || !can_mark(*locked)) co_return Status();
+    TableEditor editor(environment_.get_transaction(), *locked);
+    editor.edit_definition().sequence.value().original_id = get_original_id(sequence.relation);
+    editor.finish();
+    co_return Status();
+  }
+
+  /// Whether the table can become the owner of `copy`.
+  bool can_adopt_copy(const TableEntry& entry, const TableDefinition& copy) const {
+    return copy.sequence.value().owning_table == TableId() &&
+           entry.name.schema == table_.get_name().schema &&
+           check_privileges(*context_.authorization, copy, "", kOwnership);
   }
 
   /// Returns nothing if the table needs a copy. The lock keeps the name until the commit.
@@ -225,7 +274,8 @@ class SequenceRestore {
     const TableId original_id = get_original_id(sequence.relation);
     const RelationFilter is_copy = [&](const TableDefinition& relation) {
       return relation.sequence && relation.sequence->original_id == original_id &&
-             (!sequence.is_owned || relation.sequence->owning_table == TableId());
+             (relation.owner == table_.get_definition().owner ||
+              is_trusted_copy(context_, relation, *sequence.relation.version->definition));
     };
     CO_ASSIGN_OR_RETURN(std::set<TableId> candidates, co_await find_relations(context_, is_copy));
     if (!sequence.is_owned) {
@@ -233,11 +283,17 @@ class SequenceRestore {
         candidates = {*copy};
       // The column may have got a new sequence in its place.
       const std::vector<TableEntry> sources = list_sources(sequence);
-      if (sources.size() == 2 && past_snapshot_.find_table(sources.front().id) == nullptr)
+      if (sources.size() == 2 && past_snapshot_.find_table(sources.front().id) == nullptr &&
+          (candidates.empty() || candidates.contains(sources.front().id))) {
         candidates = {sources.front().id};
+      }
     }
-    if (candidates.empty()) co_return std::nullopt;
-    co_return co_await lock_relation_by_id(context_, *candidates.begin(), kRowChangeLock);
+    for (const TableId id : candidates) {
+      CO_ASSIGN_OR_RETURN(auto copy, co_await lock_relation_by_id(context_, id, kRowChangeLock));
+      if (copy && (!sequence.is_owned || can_adopt_copy(copy->entry, *copy->version->definition)))
+        co_return copy;
+    }
+    co_return std::nullopt;
   }
 
   /// A copy by release 3 has only the names of the sequence and of its owning table.
@@ -252,7 +308,8 @@ class SequenceRestore {
     // `find_relations` has loaded it.
     const auto version = find_loaded_version(context_, *copy);
     if (!version || !version->definition->sequence ||
-        version->definition->sequence->owning_table != table->id) {
+        version->definition->sequence->owning_table != table->id ||
+        !is_trusted_copy(context_, *version->definition, *sequence.relation.version->definition)) {
       return std::nullopt;
     }
     return copy->id;
@@ -277,11 +334,8 @@ class SequenceRestore {
   Task<Status> adopt_sequence(const TableState& successor, const PastSequence& sequence) {
     const bool is_copy = successor.entry.id != sequence.relation.entry.id;
     const auto can_adopt = [&](const TableState& relation) {
-      const TableId owner = get_sequence(relation).owning_table;
-      return owner == table_.get_id() ||
-             (is_copy && owner == TableId() &&
-              relation.entry.name.schema == table_.get_name().schema &&
-              relation.version->definition->owner == table_.get_definition().owner);
+      return get_sequence(relation).owning_table == table_.get_id() ||
+             (is_copy && can_adopt_copy(relation.entry, *relation.version->definition));
     };
     if (!can_adopt(successor)) co_return Status();
     CO_ASSIGN_OR_RETURN(const auto locked,
@@ -292,6 +346,12 @@ class SequenceRestore {
     SequenceDefinition& adopted = editor.edit_definition().sequence.value();
     if (std::exchange(adopted.owning_table, table_.get_id()) == TableId())
       table_.edit_definition().owned_sequences.push_back(successor.entry.id);
+    if (const UserId owner = editor.get_definition().owner;
+        owner != table_.get_definition().owner) {
+      transfer_ownership(editor.edit_definition(), table_.get_definition().owner);
+      // Its tables still use the copy.
+      update_grants(editor.edit_definition(), owner, kUsagePrivilege, true);
+    }
     adopted.owning_column = former.owning_column;
     adopted.is_identity = former.is_identity;
     const bool is_reversed = (adopted.increment > 0) != (former.increment > 0);
@@ -316,6 +376,14 @@ class SequenceRestore {
                                             const SequenceHistory& history) {
     const auto& [entry, version] = sequence.relation;
     QualifiedName name{table_.get_name().schema, entry.name.name};
+    // The table that owned the sequence can adopt the copy only in its own schema.
+    if (!sequence.is_owned && can_create_in(*context_.authorization, entry.name.schema)) {
+      CO_RETURN_IF_ERROR(co_await lock_schema(context_, entry.name.schema, LockMode::kShared));
+      if (can_create_in(*context_.authorization, entry.name.schema)) {
+        CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(context_, entry.name));
+        if (is_unused) name = entry.name;
+      }
+    }
     bool keeps_name = !sequence.is_owned || table_.get_name() == past_.entry.name;
     if (keeps_name) {
       CO_ASSIGN_OR_RETURN(keeps_name, co_await lock_unused_name(context_, name));
@@ -338,7 +406,16 @@ class SequenceRestore {
     copy.owning_table = sequence.is_owned ? table_.get_id() : TableId();
     copy.owning_column = sequence.is_owned ? copy.owning_column : ColumnId();
     copy.is_identity &= sequence.is_owned;
-    TableEditor editor(environment_.get_transaction(), name, table_.get_definition().owner);
+    // The owner of the table gets no control over a sequence that it had only used.
+    const UserId table_owner = table_.get_definition().owner;
+    UserId owner = table_owner;
+    if (!sequence.is_owned && context_.authorization->is_superuser &&
+        version->definition->owner != table_owner) {
+      CO_ASSIGN_OR_RETURN(owner, co_await lock_referenced_user(environment_, ""));
+    }
+    TableEditor editor(environment_.get_transaction(), name, owner);
+    if (owner != table_owner)
+      update_grants(editor.edit_definition(), table_owner, kUsagePrivilege, true);
     for (const ColumnDefinition& column : version->definition->columns)
       CO_RETURN_IF_ERROR(editor.add_column(column));
     editor.edit_definition().sequence = std::move(copy);

@@ -1,0 +1,111 @@
+"""The tables that shared a dropped sequence share its copy, and no other user controls that."""
+
+import uuid
+
+import pytest
+from support.statements import expect_error
+
+INSERT = "INSERT INTO {} DEFAULT VALUES RETURNING id"
+CREATE_INVOICES = "CREATE TABLE invoices (id int GENERATED ALWAYS AS IDENTITY)"
+
+
+@pytest.fixture
+def writer(cluster):
+    """`user` is also the name of a schema, in which that user can create tables."""
+    schema, user = (f"{prefix}_{uuid.uuid4().hex}" for prefix in ("test", "user"))
+    with cluster.connect(options=f"-c search_path={schema},{user}") as connection:
+        connection.execute(
+            f"""CREATE SCHEMA {schema}; CREATE SCHEMA {user}; CREATE USER {user};
+            GRANT ALL ON SCHEMA {user} TO {user}"""
+        )
+        connection.schema, connection.user = schema, user
+        yield connection
+
+
+def fetch_value(connection, query):
+    return connection.execute(query).fetchone()[0]
+
+
+def commit(connection, script):
+    """Returns the clause that selects the commit."""
+    connection.execute(script)
+    return f"FOR SYSTEM_VERSION AS OF {fetch_value(connection, 'SELECT fenceline_commit_lsn()')}"
+
+
+def create_notes(writer):
+    """The table belongs to `writer.user`, and names the identity sequence of `invoices`."""
+    return commit(
+        writer,
+        f"""SET ROLE {writer.user};
+        CREATE TABLE {writer.user}.notes (id int DEFAULT nextval('invoices_id_seq')); RESET ROLE""",
+    )
+
+
+def check_identity(writer):
+    sequence = fetch_value(writer, "SELECT pg_get_serial_sequence('invoices', 'id')")
+    assert sequence.startswith(writer.schema)
+    writer.execute(f"SET ROLE {writer.user}")
+    with expect_error("42501"):
+        writer.execute(f"SELECT setval('{sequence}', 1)")
+    writer.execute(f"RESET ROLE; DROP SCHEMA {writer.user} CASCADE")
+    assert fetch_value(writer, INSERT.format("invoices")) > 1
+
+
+@pytest.mark.parametrize("grant", ["", "ON SEQUENCE invoices_id_seq", "ON SCHEMA {}"])
+def test_identity_does_not_take_the_copy_of_another_user(writer, grant):
+    writer.execute(f"{CREATE_INVOICES}; {INSERT.format('invoices')}")
+    if grant:
+        writer.execute(f"GRANT USAGE ON SEQUENCE invoices_id_seq TO {writer.user}")
+        writer.execute(f"GRANT ALL {grant.format(writer.schema)} TO {writer.user}")
+    past = create_notes(writer)
+    writer.execute(f"DROP TABLE invoices CASCADE; SET ROLE {writer.user}")
+    writer.execute(f"RESTORE TABLE notes {past}")
+    assert (fetch_value(writer, INSERT.format("notes")) is None) == (grant == "")
+    writer.execute(f"RESET ROLE; RESTORE TABLE invoices {past}")
+    check_identity(writer)
+
+
+@pytest.mark.parametrize("owns_invoices", [False, True])
+def test_identity_adopts_the_copy_that_a_superuser_has_restored(writer, owns_invoices):
+    writer.execute(f"{CREATE_INVOICES}; {INSERT.format('invoices')}")
+    if owns_invoices:
+        writer.execute(f"ALTER TABLE invoices OWNER TO {writer.user}")
+    past = create_notes(writer)
+    writer.execute("DROP TABLE invoices CASCADE")
+    for table in ("notes", "invoices"):
+        writer.execute(f"RESTORE TABLE {table} {past}")
+    first_id = fetch_value(writer, INSERT.format("invoices"))
+    writer.execute(f"SET ROLE {writer.user}")
+    assert fetch_value(writer, INSERT.format("notes")) == first_id + 1
+    writer.execute("RESET ROLE")
+    check_identity(writer)
+
+
+@pytest.mark.parametrize("tables", [("invoices", "notes"), ("notes", "invoices")])
+def test_tables_share_a_sequence_although_one_had_got_a_new_one(writer, tables):
+    past = commit(
+        writer,
+        """CREATE SEQUENCE ids; CREATE TABLE invoices (id int DEFAULT nextval('ids'));
+        CREATE TABLE notes (LIKE invoices INCLUDING ALL); INSERT INTO notes DEFAULT VALUES""",
+    )
+    writer.execute(
+        """DROP SEQUENCE ids CASCADE; CREATE SEQUENCE ids START 500;
+        ALTER TABLE invoices ALTER id SET DEFAULT nextval('ids')"""
+    )
+    used_id = fetch_value(writer, INSERT.format("invoices"))
+    for table in tables:
+        writer.execute(f"RESTORE TABLE {table} {past}")
+    first_id, second_id = (fetch_value(writer, INSERT.format(table)) for table in tables)
+    assert used_id < first_id == second_id - 1
+
+
+def test_dropped_sequence_of_the_same_name_is_no_copy(writer):
+    past = commit(writer, f"CREATE TABLE invoices (id serial); {INSERT.format('invoices')}")
+    for statement in (
+        "ALTER SEQUENCE invoices_id_seq RENAME TO former",
+        "CREATE SEQUENCE invoices_id_seq START 5000000000",
+        "DROP SEQUENCE invoices_id_seq; ALTER SEQUENCE former RENAME TO invoices_id_seq",
+        f"RESTORE TABLE invoices {past}",
+    ):
+        writer.execute(statement)
+    assert fetch_value(writer, INSERT.format("invoices")) == 2
