@@ -1,8 +1,11 @@
 #include "transaction/write_set.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <ranges>
 
 #include "common/assertion.h"
+#include "schema/definition_size.h"
 
 namespace fenceline {
 namespace {
@@ -24,6 +27,21 @@ std::vector<TableId> list_referenced_tables(const TableDefinition& definition) {
   for (const ForeignKeyDefinition& key : definition.foreign_keys)
     tables.insert(key.referenced_table);
   return {tables.begin(), tables.end()};
+}
+
+/// Returns the memory of `version` that `earlier`, which may be null, does not share.
+std::size_t measure_difference(const TableVersion& version, const TableVersion* earlier) {
+  if (&version == earlier) return 0;
+  const bool is_shared = earlier != nullptr && earlier->definition == version.definition;
+  std::size_t size = is_shared ? 0 : get_memory_size(*version.definition);
+  absl::flat_hash_set<const PartitionPage*> shared_pages;
+  if (earlier != nullptr) {
+    for (const auto& page : earlier->partitions.get_pages()) shared_pages.insert(page.get());
+  }
+  for (const auto& page : version.partitions.get_pages()) {
+    if (!shared_pages.contains(page.get())) size += page->get_memory_size();
+  }
+  return size;
 }
 
 }  // namespace
@@ -67,6 +85,15 @@ bool WriteSet::has_changed_name_or_columns(TableId table) const {
   const auto& [base, current, shared, pending_rows] = tables_.at(table);
   return !base || !current || base->entry.name != current->entry.name ||
          base->version->definition->columns != current->version->definition->columns;
+}
+
+std::size_t WriteSet::measure_changes_since(const WriteSet& earlier) const {
+  std::size_t total_size = 0;
+  for (const auto& [table, size] : changed_sizes_) {
+    const std::shared_ptr<const TableVersion> former = earlier.find_version(table);
+    total_size += former ? measure_difference(*find_version(table), former.get()) : size;
+  }
+  return total_size;
 }
 
 void WriteSet::open_table(TableState base) {
@@ -121,7 +148,12 @@ void WriteSet::set_state(TableId table, std::optional<TableState> state) {
     for (const QualifiedName& name : list_relation_names(current->entry)) names_.erase(name);
   }
   current = std::move(state);
+  if (const auto former = changed_sizes_.extract(table)) changed_size_ -= former.mapped();
   if (!current) return;
+  const std::optional<TableState>& base = tables_[table].base;
+  if (const std::size_t size =
+          measure_difference(*current->version, base ? base->version.get() : nullptr))
+    changed_size_ += changed_sizes_[table] = size;
   current->entry.index_names = list_index_names(*current->version->definition);
   current->entry.referenced_tables = list_referenced_tables(*current->version->definition);
   for (const QualifiedName& name : list_relation_names(current->entry)) names_[name] = table;

@@ -73,6 +73,11 @@ class WriteSet {
   /// The same, except for changes that keep its name and columns.
   bool has_changed_name_or_columns(TableId table) const;
 
+  /// The memory of the definitions and partition maps that the transaction has made.
+  std::size_t get_changed_size() const { return changed_size_; }
+  /// The part of that which `earlier`, a former state of this write set, does not share.
+  std::size_t measure_changes_since(const WriteSet& earlier) const;
+
   /// Makes a table exclusive that is not. A shared one loses its changes.
   void open_table(TableState base);
   /// Adds a table that is not open.
@@ -94,6 +99,9 @@ class WriteSet {
   /// The current names of `tables_`, and of their indexes.
   std::map<QualifiedName, TableId> names_;
   std::set<TableId> pending_tables_;
+  /// The terms of `changed_size_`.
+  std::map<TableId, std::size_t> changed_sizes_;
+  std::size_t changed_size_ = 0;
 };
 
 }  // namespace fenceline

@@ -52,3 +52,19 @@ def test_bounds_of_a_table_have_a_size_limit(cluster):
             add_partition(number)
         with expect_error("54000"):
             add_partition(4)
+
+
+@pytest.mark.uninstrumented("creates 64 MiB of bounds")
+@pytest.mark.parametrize("ending", ["", "; SAVEPOINT kept; DROP TABLE t{0}"])
+def test_uncommitted_bounds_count_towards_the_budget(start_cluster, ending):
+    values = ", ".join(f"repeat('a', 8000) || {index}" for index in range(500))
+    creation = f"""CREATE TABLE t{{0}} (code text) PARTITION BY LIST (code);
+        ALTER TABLE t{{0}} ADD PARTITION codes FOR VALUES IN ({values})"""
+    with start_cluster("--query-memory=64MiB", replicas=0).connect() as connection:
+        with expect_error("53200"), connection.transaction():
+            for index in range(17):
+                connection.execute((creation + ending).format(index))
+        assert index > 3
+        with connection.transaction(force_rollback=True):
+            for index in range(17):
+                connection.execute(f"{creation}; DROP TABLE t{{0}}".format(index))

@@ -48,7 +48,8 @@ Status check_lost_constraints(Environment& environment, const TableDefinition& p
     if (table.get_column_names(check.columns) != parent.get_column_names({parent.partition_column}))
       return refuse(check.name);
     environment.notices.push_back(
-        {.message = fmt::format("the partition bounds replace constraint \"{}\"", check.name)});
+        {.severity = NoticeSeverity::kWarning,
+         .message = fmt::format("the partition bounds replace constraint \"{}\"", check.name)});
   }
   for (const IndexDefinition& index : table.indexes) {
     if (index.is_unique() && !has_index(parent, table.get_column_names(index.columns), true))
@@ -79,6 +80,16 @@ Task<Result<bool>> have_same_default(const Environment& environment, const Table
   co_return values[0] == values[1];
 }
 
+/// Whether `owner` has the columns of `parent`, as that table and each of its partitions do.
+Task<Result<bool>> has_same_columns(const StatementContext& context, TableId owner,
+                                    const TableDefinition& parent) {
+  const TableEntry* entry = find_table_by_id(context, owner);
+  if (entry == nullptr) co_return false;
+  CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+  co_return std::ranges::is_permutation(version->definition->columns, parent.columns, {},
+                                        &ColumnDefinition::name, &ColumnDefinition::name);
+}
+
 /// Refuses the defaults that `table` would lose as a partition of `parent`, which has its columns.
 Task<Status> check_lost_defaults(Environment& environment, const TableEditor& parent_editor,
                                  const TableEditor& table) {
@@ -91,14 +102,19 @@ Task<Status> check_lost_defaults(Environment& environment, const TableEditor& pa
     if (is_same) continue;
     bool uses_owned_sequence = false;
     bool is_serial = false;
+    bool is_plain_call = false;
     for (const std::string& name : list_sequence_names(column.default_expression)) {
       CO_ASSIGN_OR_RETURN(const AccessedSequence sequence,
                           co_await resolve_sequence(environment.context, name));
-      uses_owned_sequence |= sequence.definition.owning_table != TableId();
-      is_serial |= sequence.definition.owning_table == table.get_id() &&
-                   column.default_expression == make_nextval_call(name);
+      const TableId owner = sequence.definition.owning_table;
+      CO_ASSIGN_OR_RETURN(const bool is_related,
+                          co_await has_same_columns(environment.context, owner, parent));
+      uses_owned_sequence |= owner != TableId() && is_related;
+      is_plain_call |= column.default_expression == make_nextval_call(name);
+      is_serial |= owner == table.get_id() && is_plain_call;
     }
-    // pg_dump gives the parent a default with an owned sequence only after ATTACH.
+    // If the parent or a partition owns the sequence, pg_dump gives the parent its default only
+    // after ATTACH.
     const bool may_follow = uses_owned_sequence &&
                             parent_column.default_expression == get_domain_default(parent_column);
     if (!is_serial && !may_follow) {
@@ -108,7 +124,8 @@ Task<Status> check_lost_defaults(Environment& environment, const TableEditor& pa
                            column.name);
     }
     environment.notices.push_back(
-        {.message = fmt::format("column \"{}\" of the partition no longer has the default {}",
+        {.severity = is_plain_call ? NoticeSeverity::kNotice : NoticeSeverity::kWarning,
+         .message = fmt::format("column \"{}\" of the partition no longer has the default {}",
                                 column.name, column.default_expression)});
   }
   co_return Status();

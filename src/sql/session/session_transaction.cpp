@@ -170,6 +170,7 @@ void SessionTransaction::discard_writer() {
     sequences_.reset_replaced_counters();
   }
   writer_.reset();
+  definition_memory_.shrink(0);
   ++change_sequence_;
   saved_table_count_ = 0;
 }
@@ -193,6 +194,8 @@ Task<Status> SessionTransaction::flush_inserts() {
 }
 
 Task<Status> SessionTransaction::finish_write(Status status, Reply success) {
+  if (status && writer_ && has_executed_ddl_)
+    status = definition_memory_.resize(writer_->get_write_set().get_changed_size());
   Reply reply = status ? std::move(success) : reply::Failure{status.error().code};
   if (writer_)
     CO_RETURN_IF_ERROR(co_await writer_->get_dependencies().wait_before_reply(std::move(reply)));
@@ -274,7 +277,13 @@ Status SessionTransaction::define_savepoint(std::string name) {
   savepoint.total_size += constraint_modes_.named_modes.size() * kSavedModeSize;
   if (writer_) {
     savepoint.changes = writer_->create_savepoint();
-    savepoint.total_size += savepoint.changes->write_set.get_tables().size() * kSavedTableSize;
+    const WriteSet& tables = savepoint.changes->write_set;
+    savepoint.total_size += tables.get_tables().size() * kSavedTableSize;
+    // A later statement can replace the definitions, which the savepoint then keeps.
+    const auto* earlier = savepoints_.empty() ? nullptr : &savepoints_.back().changes;
+    savepoint.total_size += earlier != nullptr && earlier->has_value()
+                                ? tables.measure_changes_since(earlier->value().write_set)
+                                : tables.get_changed_size();
   }
   if (!savepoints_.empty()) {
     const NamedSavepoint& previous = savepoints_.back();
@@ -302,6 +311,7 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
   close_portals_from(savepoint->next_portal_sequence);
   if (savepoint->changes) {
     writer_->roll_back_to(*savepoint->changes);
+    definition_memory_.shrink(writer_->get_write_set().get_changed_size());
     sequences_.get_replaced_counters()->roll_back(*writer_);
     ++change_sequence_;
   } else {

@@ -185,6 +185,7 @@ class SessionTransaction {
   std::size_t saved_table_count_ = 0;
   std::vector<NamedSavepoint> savepoints_;
   MemoryReservation savepoint_memory_{"savepoints"};
+  MemoryReservation definition_memory_{"uncommitted definitions"};
   Lsn last_commit_lsn_;
   bool follows_commit_ = false;
   NamedObjects<SessionPortal> portals_;
