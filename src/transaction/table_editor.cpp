@@ -135,6 +135,12 @@ Status TableEditor::drop_column(std::string_view name) {
           "cannot drop column \"{}\" because generated column \"{}\" uses it; use CASCADE", name,
           other.name);
   }
+  drop_column_constraints(id);
+  std::erase_if(definition_.columns, [&](const auto& other) { return other.id == id; });
+  return {};
+}
+
+void TableEditor::drop_column_constraints(ColumnId id) {
   const auto has_column = [&](const auto& index) {
     return std::ranges::contains(index.columns, id);
   };
@@ -144,8 +150,6 @@ Status TableEditor::drop_column(std::string_view name) {
   if (std::erase_if(definition_.indexes, uses_column) > 0) discard_dropped_indexes();
   std::erase_if(definition_.checks, has_column);
   std::erase_if(definition_.foreign_keys, has_column);
-  std::erase_if(definition_.columns, [&](const auto& other) { return other.id == id; });
-  return {};
 }
 
 Status TableEditor::rename_column(std::string_view name, std::string new_name) {

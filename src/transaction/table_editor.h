@@ -46,6 +46,8 @@ class TableEditor {
   /// Assigns the column's ID. Existing rows read `column.initial_value`.
   [[nodiscard]] Status add_column(ColumnDefinition column);
   [[nodiscard]] Status drop_column(std::string_view name);
+  /// The part of `drop_column` that drops the indexes, CHECK constraints and foreign keys.
+  void drop_column_constraints(ColumnId id);
   [[nodiscard]] Status rename_column(std::string_view name, std::string new_name);
   Task<Status> rename_table(std::string new_name);
   /// Changes values of rows that have every column.

@@ -315,17 +315,33 @@ Status check_partition_columns(const AlterAction& action, const TableEditor& edi
   return make_only_error(action, editor);
 }
 
-/// If `later_steps` begin with drops that wait for a type change, removes the CHECK constraints of
-/// their columns, which that change must not validate.
-void drop_checks_of_postponed_drops(TableEditor& editor, std::span<const Step> later_steps) {
+/// Returns the generated columns that the CASCADE of `action` drops.
+std::vector<ColumnDefinition> list_cascaded_columns(TableEditor& editor, const DropColumn& action) {
+  const auto column = editor.find_column(action.name);
+  if (!column || !action.is_cascading) return {};
+  std::vector<ColumnDefinition> columns;
+  for (const ColumnDefinition& other : editor.get_definition().columns) {
+    if (std::ranges::contains(other.generation_columns, (*column)->id)) columns.push_back(other);
+  }
+  return columns;
+}
+
+/// If `later_steps` begin with drops that wait for a type change, removes all that they drop except
+/// for the columns in `using_names`. That change must not validate or convert any of it.
+Status prepare_postponed_drops(TableEditor& editor, std::span<const Step> later_steps,
+                               const std::set<std::string>& using_names) {
   for (const Step& step : later_steps) {
     if (step.pass != Pass::kDropAfterSetType) break;
-    const auto column = editor.find_column(std::get<DropColumn>(step.action).name);
-    if (!column) continue;
-    std::erase_if(editor.edit_definition().checks, [&](const CheckDefinition& check) {
-      return std::ranges::contains(check.columns, (*column)->id);
-    });
+    const auto& drop = std::get<DropColumn>(step.action);
+    for (const ColumnDefinition& generated : list_cascaded_columns(editor, drop)) {
+      editor.drop_column_constraints(generated.id);
+      if (!using_names.contains(generated.name))
+        RETURN_IF_ERROR(editor.drop_column(generated.name));
+    }
+    if (const auto column = editor.find_column(drop.name))
+      editor.drop_column_constraints((*column)->id);
   }
+  return {};
 }
 
 /// `steps` has one element, unless all change types.
@@ -355,13 +371,8 @@ Task<Status> apply_steps(Environment& environment, TableEditor& editor, std::spa
 }  // namespace
 
 Task<Status> apply_action(Environment& environment, TableEditor& editor, const DropColumn& action) {
-  if (const auto column = editor.find_column(action.name); column && action.is_cascading) {
-    const ColumnId id = (*column)->id;
-    for (const ColumnDefinition& other : auto(editor.get_definition().columns)) {
-      if (std::ranges::contains(other.generation_columns, id))
-        CO_RETURN_IF_ERROR(editor.drop_column(other.name));
-    }
-  }
+  for (const ColumnDefinition& generated : list_cascaded_columns(editor, action))
+    CO_RETURN_IF_ERROR(editor.drop_column(generated.name));
   CO_RETURN_IF_ERROR(skip_error(environment, editor.drop_column(action.name),
                                 ErrorCode::kUndefinedColumn, action.if_exists));
   co_return co_await drop_unused_sequences(environment, editor, action.is_cascading);
@@ -435,7 +446,8 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
     const Step& step = group.front();
     if (skipped_additions.contains(step.origin)) continue;
     if (step.pass == Pass::kSetType)
-      drop_checks_of_postponed_drops(editor, std::span(group.end(), steps.end()));
+      CO_RETURN_IF_ERROR(prepare_postponed_drops(editor, std::span(group.end(), steps.end()),
+                                                 list_using_names(statement.actions)));
     if (const auto* addition = std::get_if<AddColumn>(&step.action);
         addition && editor.get_definition().find_column_index(addition->column.name)) {
       skipped_additions.insert(step.origin);

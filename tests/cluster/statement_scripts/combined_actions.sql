@@ -25,4 +25,14 @@ CREATE TABLE w (paid int CHECK (paid > 0), total int, CHECK (paid <= total)); IN
 ALTER TABLE w ALTER paid TYPE bigint USING paid - total, DROP total
 ALTER TABLE w ALTER paid TYPE bigint USING paid + total, DROP total
 TABLE w
+DROP TABLE w; CREATE TABLE w (paid int, total int, UNIQUE (paid, total)); INSERT INTO w VALUES (5, 10), (6, 10)
+ALTER TABLE w ALTER paid TYPE bigint USING total, DROP total
+TABLE w
+DROP TABLE w; CREATE TABLE w (paid int, total int, gross int GENERATED ALWAYS AS (total * 2) STORED, due int GENERATED ALWAYS AS (total - paid) STORED, CHECK (paid < gross)); INSERT INTO w VALUES (5, 10)
+ALTER TABLE w ALTER paid TYPE bigint USING total + gross, DROP total CASCADE
+TABLE w
+CREATE TABLE pairs (a int, b int, PRIMARY KEY (a, b)); INSERT INTO pairs VALUES (5, 10)
+DROP TABLE w; CREATE TABLE w (paid int, total int, FOREIGN KEY (paid, total) REFERENCES pairs); INSERT INTO w VALUES (5, 10)
+ALTER TABLE w ALTER paid TYPE bigint USING total, DROP total
+TABLE w
 DROP SCHEMA stored CASCADE
