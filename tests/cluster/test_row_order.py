@@ -243,3 +243,18 @@ def test_union_calls_nextval_for_one_input_after_the_other(connections):
 )
 def test_long_series_streams(connections, query):
     assert connections[0].execute(f"{query} LIMIT 2").fetchall() == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(
+    ("call", "frame"),
+    [
+        ("first_value(id)", ""),
+        ("last_value(id)", "RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"),
+        ("nth_value(id, 3)", "GROUPS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"),
+    ],
+)
+def test_window_reads_peers_in_the_order_of_its_sorted_input(connections, call, frame):
+    query = f"""SELECT DISTINCT k, {call} OVER (PARTITION BY k ORDER BY id % 2 {frame})
+        FROM (SELECT id, meter / 20 k FROM readings ORDER BY k, id % 2, rank) sorted ORDER BY k"""
+    connection, reference = connections
+    assert connection.execute(query).fetchall() == reference.execute(query).fetchall()

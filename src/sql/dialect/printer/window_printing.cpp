@@ -38,6 +38,21 @@ bool reads_by_position(std::string_view function_name, const BoundWindow& window
          window.frame->exclusion != "ties";
 }
 
+/// Whether `function_name` depends on the order of peers, and gives the same result for each of
+/// them if further keys of `window` make them differ.
+bool accepts_tie_order(std::string_view function_name, const BoundWindow& window) {
+  if (function_name == "row_number" || function_name == "ntile" || function_name == "lag" ||
+      function_name == "lead")
+    return !window.frame || reads_by_position(function_name, window);
+  const BoundFrame frame = window.frame.value_or(BoundFrame());
+  if (frame.unit == "rows") return reads_by_position(function_name, window);
+  if (frame.start != FrameBoundKind::kStart || (window.frame && frame.exclusion != "no others"))
+    return false;
+  if (frame.end == FrameBoundKind::kEnd)
+    return reads_other_row(function_name) || function_name.ends_with("_agg");
+  return function_name == "first_value" && frame.end == FrameBoundKind::kCurrentRow;
+}
+
 /// Converts the sort key of a RANGE frame to a type on which DuckDB's offsets cannot overflow.
 TypedSql prepare_range_key(const TypedSql& key) {
   const TypedSql& value = get_fastest_form(key);
@@ -115,11 +130,7 @@ std::string print_order_and_frame(std::string_view function_name, const BoundWin
     keys.push_back(
         {range_key ? range_key->sql : make_sort_key(value), is_descending, has_nulls_first});
   }
-  // Further keys must not change the peers that a frame includes.
-  const bool ignores_frame = function_name == "row_number" || function_name == "ntile" ||
-                             function_name == "lag" || function_name == "lead";
-  if (!keys.empty() && !printer.level->query.is_grouped &&
-      (window.frame ? reads_by_position(function_name, window) : ignores_frame))
+  if (!keys.empty() && !printer.level->query.is_grouped && accepts_tie_order(function_name, window))
     std::ranges::copy(get_tie_order(printer), std::back_inserter(keys));
   if (!window.frame) return format_order_by(keys);
   // DuckDB returns rows for such a frame if it ends before it starts.
