@@ -1,10 +1,22 @@
 """The rows of a set-returning function keep their order, and need memory only for themselves."""
 
 import pytest
+from support.cluster import Cluster
 
 SCHEMA = """CREATE TABLE batches (id int PRIMARY KEY, numbers int[], document jsonb);
 INSERT INTO batches SELECT 1, array_agg(n ORDER BY n), jsonb_agg(n ORDER BY n)
-FROM generate_series(1, 5000) n"""
+FROM generate_series(1, 5000) n;
+CREATE TABLE notes (id int PRIMARY KEY, kind text, body jsonb, tags text);
+INSERT INTO notes VALUES (1, 'list', '[3, 1, 2]', 'x,y'), (2, 'list', '[]', ''),
+  (3, 'list', NULL, NULL), (4, 'map', '{"a": 1}', 'z'), (5, 'list', '[[1], [2, 5]]', 'a,b,c')"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(
+        tmp_path_factory.mktemp("cluster"), "--query-memory=256MiB", replicas=0
+    ) as running:
+        yield running
 
 
 @pytest.fixture(scope="module")
@@ -37,3 +49,45 @@ def test_filter_keeps_the_order_of_the_elements(connections, source):
         f"SELECT n, row_number() OVER () FROM {rows}",
     ]:
         assert connection.execute(query).fetchall() == reference.execute(query).fetchall(), query
+
+
+@pytest.mark.parametrize(
+    "join",
+    [", {}", "CROSS JOIN LATERAL {}", "LEFT JOIN LATERAL {} ON true"],
+    ids=["comma", "cross", "left"],
+)
+def test_elements_need_no_copy_of_their_document(connections, join):
+    query = f"""SELECT sum((e ->> 'amount')::int)
+        FROM (SELECT jsonb_agg(jsonb_build_object('amount', n, 'note', 'an invoice line')) lines
+              FROM generate_series(1, 5000) n) invoices
+        {join.format("jsonb_array_elements(lines) e")}"""
+    assert connections[0].execute(query).fetchall() == [(12502500,)]
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "notes, jsonb_array_elements(body) e",
+        "notes LEFT JOIN jsonb_array_elements(body) WITH ORDINALITY e (e, n) ON true",
+        "batches b (batch_id), notes CROSS JOIN unnest(string_to_array(tags, ',')) e",
+        "notes, jsonb_array_elements(body) e, jsonb_array_elements_text(body) f",
+        "notes CROSS JOIN jsonb_array_elements(body) e LEFT JOIN batches b (n) ON e = '1'",
+    ],
+)
+def test_conditions_on_a_table_guard_the_expansion_of_its_documents(connections, source):
+    connection, reference = connections
+    for guard in [
+        "kind = 'list'",
+        "jsonb_typeof(body) = 'array' AND e::text <> '2'",
+        "id IN (SELECT id FROM notes WHERE kind = 'list')",
+        "kind = 'list' AND e IS NULL",
+    ]:
+        query = f"SELECT id, e::text FROM {source} WHERE {guard} ORDER BY 1, 2"
+        assert connection.execute(query).fetchall() == reference.execute(query).fetchall(), query
+
+
+def test_condition_sees_the_nulls_of_an_outer_join_with_expanded_documents(connections):
+    query = """SELECT n FROM generate_series(1, 3) n
+        LEFT JOIN (notes CROSS JOIN unnest(string_to_array(tags, ',')) e) ON id = n
+        WHERE kind IS NULL ORDER BY n"""
+    assert connections[0].execute(query).fetchall() == [(2,), (3,)]

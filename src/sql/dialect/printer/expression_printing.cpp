@@ -202,7 +202,16 @@ std::string print_condition(std::string_view keyword, Bound condition, Printer& 
   };
   // A condition of HAVING can be a group key, whose SQL it must equal.
   if (keyword == "WHERE") add_conjuncts(condition);
-  return fmt::format(" {} {}", keyword, print_expression(condition, printer).sql);
+  const std::span<const Bound> terms = get_conjuncts(condition);
+  const auto is_applied = [&](Bound term) { return printer.applied_conjuncts.contains(term); };
+  if (std::ranges::none_of(terms, is_applied))
+    return fmt::format(" {} {}", keyword, print_expression(condition, printer).sql);
+  std::string sql = fmt::format(" {} true", keyword);
+  for (const Bound term : terms) {
+    if (printer.applied_conjuncts.erase(term) == 0)
+      sql += " AND " + print_expression(term, printer).sql;
+  }
+  return sql;
 }
 
 }  // namespace fenceline::dialect

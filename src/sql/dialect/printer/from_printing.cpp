@@ -2,6 +2,7 @@
 #include <array>
 
 #include "sql/dialect/binder/call_effects.h"
+#include "sql/dialect/printer/document_expansion.h"
 #include "sql/dialect/printer/kept_columns.h"
 #include "sql/dialect/printer/localized_columns.h"
 #include "sql/dialect/printer/printer.h"
@@ -71,12 +72,6 @@ PrintedQuery print_arrays(const BoundFrom& item, Printer& printer) {
   return {fmt::format("SELECT {}{}{}", format_select_list(columns),
                       format_hidden_column(ordinals, arrays.size()), from_clause),
           std::move(columns)};
-}
-
-/// Calls `visit` for each column that the subquery or the functions of `item` read from outside it.
-void visit_outer_references(const BoundFrom& item, absl::FunctionRef<void(Bound)> visit) {
-  if (item.subquery != nullptr) std::ranges::for_each(item.subquery->outer_references, visit);
-  for (const Bound function : item.functions) visit_columns(*function, visit);
 }
 
 bool is_correlated_item(const BoundFrom& item) {
@@ -170,7 +165,8 @@ bool needs_lateral_filter(const BoundFrom& join, const Printer& printer) {
          !std::ranges::all_of(get_conjuncts(join.condition), is_native);
 }
 
-std::string print_item(const BoundFrom& item, Printer& printer);
+/// `filter` is as in `print_from`.
+std::string print_item(const BoundFrom& item, Bound filter, Printer& printer);
 
 /// DuckDB merges equal terms, and evaluates the operands of a comparison once for each input row.
 /// A CASE makes it evaluate each volatile term for each pair of rows.
@@ -189,27 +185,28 @@ std::string print_join_condition(Bound condition, Printer& printer) {
 /// read those.
 std::string filter_input(const BoundFrom* input, std::string_view sql, std::string_view condition,
                          Printer& printer) {
-  std::vector<std::string*> values;
-  PrintedQuery query;
-  visit_sources({&input, 1}, [&](const BoundFrom& item) {
-    for (TypedSql& column : printer.sources[item.source].columns) values.push_back(&column.sql);
-    for (SortKey& key : printer.sources[item.source].row_order) values.push_back(&key.sql);
-  });
-  for (const std::string* value : values) query.columns.push_back({*value});
-  query.sql =
-      fmt::format("SELECT {} FROM {} WHERE {}", format_select_list(query.columns), sql, condition);
-  PrintedSource source = make_source(query, printer);
-  for (std::size_t index = 0; index < values.size(); ++index)
-    *values[index] = source.columns[index].sql;
-  return std::move(source.sql);
+  return nest_inputs({&input, 1}, fmt::format("FROM {} WHERE {}", sql, condition), printer);
 }
 
-std::string print_join(const BoundFrom& join, Printer& printer) {
+bool is_unconditional_join(const BoundFrom& join) {
+  const Bound condition = join.condition;
+  return (join.join_kind == JoinKind::kInner || join.join_kind == JoinKind::kLeft) &&
+         (condition == nullptr ||
+          (condition->kind == BoundKind::kConstant && *condition->value == Value(std::int64_t{1})));
+}
+
+std::string print_join(const BoundFrom& join, Bound filter, Printer& printer) {
   constexpr std::array<std::string_view, 4> kKeywords = {"INNER", "LEFT", "RIGHT", "FULL"};
-  std::string left = print_item(*join.left, printer);
-  std::string right = print_item(*join.right, printer);
-  LocalizedColumns localized(printer);
   const bool is_left = join.join_kind == JoinKind::kLeft;
+  const bool is_inner = join.join_kind == JoinKind::kInner;
+  // A condition of WHERE must see the NULLs with which an outer join extends a row.
+  std::string left = print_item(*join.left, is_inner || is_left ? filter : nullptr, printer);
+  if (is_unconditional_join(join) && expands_document(*join.right, {&join.left, 1}, printer)) {
+    return expand_document(std::array{join.left, join.right}, left, filter, is_left, printer);
+  }
+  std::string right = print_item(
+      *join.right, is_inner || join.join_kind == JoinKind::kRight ? filter : nullptr, printer);
+  LocalizedColumns localized(printer);
   const bool is_filtered = needs_lateral_filter(join, printer);
   if ((is_left || join.join_kind == JoinKind::kRight) && !join.right->is_lateral &&
       join.condition != nullptr && !join.condition->flags.has_subquery) {
@@ -265,16 +262,22 @@ PrintedSource print_source(const BoundFrom& item, Printer& printer) {
   return add_alias(scan, printer);
 }
 
-std::string print_item(const BoundFrom& item, Printer& printer) {
-  if (item.kind == BoundFromKind::kJoin) return print_join(item, printer);
+std::string print_item(const BoundFrom& item, Bound filter, Printer& printer) {
+  if (item.kind == BoundFromKind::kJoin) return print_join(item, filter, printer);
   return std::move((printer.sources[item.source] = print_source(item, printer)).sql);
 }
 
 }  // namespace
 
-std::string print_from(std::span<const BoundFrom* const> items, Printer& printer) {
+std::string print_from(std::span<const BoundFrom* const> items, Printer& printer, Bound filter) {
   std::string sql;
-  for (const BoundFrom* item : items) sql += (sql.empty() ? "" : ", ") + print_item(*item, printer);
+  for (std::size_t index = 0; index < items.size(); ++index) {
+    if (expands_document(*items[index], items.first(index), printer)) {
+      sql = expand_document(items.first(index + 1), sql, filter, false, printer);
+    } else {
+      sql += (sql.empty() ? "" : ", ") + print_item(*items[index], filter, printer);
+    }
+  }
   return sql;
 }
 
@@ -287,6 +290,27 @@ PrintedSource make_isolated_source(PrintedQuery query, Printer& printer) {
   // Within a correlated query, DuckDB evaluates the topmost projection for each outer row.
   query.sql = fmt::format("SELECT * FROM ({})", query.sql);
   return make_source(query, printer);
+}
+
+std::string nest_inputs(std::span<const BoundFrom* const> inputs, std::string_view clauses,
+                        Printer& printer) {
+  std::vector<std::string*> values;
+  PrintedQuery query;
+  visit_sources(inputs, [&](const BoundFrom& item) {
+    for (TypedSql& column : printer.sources[item.source].columns) values.push_back(&column.sql);
+    for (SortKey& key : printer.sources[item.source].row_order) values.push_back(&key.sql);
+  });
+  for (const std::string* value : values) query.columns.push_back({*value});
+  query.sql = fmt::format("SELECT {} {}", format_select_list(query.columns), clauses);
+  PrintedSource source = make_source(query, printer);
+  for (std::size_t index = 0; index < values.size(); ++index)
+    *values[index] = source.columns[index].sql;
+  return std::move(source.sql);
+}
+
+void visit_outer_references(const BoundFrom& item, absl::FunctionRef<void(Bound)> visit) {
+  if (item.subquery != nullptr) std::ranges::for_each(item.subquery->outer_references, visit);
+  for (const Bound function : item.functions) visit_columns(*function, visit);
 }
 
 void visit_sources(std::span<const BoundFrom* const> items,

@@ -121,6 +121,8 @@ struct Printer {
   std::size_t sequence_count = 0;
   /// The kAny and kOr conditions that only select rows, so that an unknown result equals false.
   std::set<Bound> filter_conjuncts;
+  /// The terms of WHERE that a FROM item has applied, until `print_condition` omits them.
+  std::set<Bound> applied_conjuncts;
 };
 
 // expression_printing.cpp
@@ -169,8 +171,16 @@ TypedSql print_window_call(const BoundExpression& call, Printer& printer);
 std::string print_over_clause(const BoundExpression& call, Printer& printer);
 
 // from_printing.cpp
-/// Returns the items with commas between them, and defines their sources.
-std::string print_from(std::span<const BoundFrom* const> items, Printer& printer);
+/// Returns the items with commas between them, and defines their sources. `filter` is the
+/// condition that the caller applies to their rows, or null.
+std::string print_from(std::span<const BoundFrom* const> items, Printer& printer,
+                       Bound filter = nullptr);
+/// Returns a subquery that selects the columns of `inputs` with `clauses`, and makes their sources
+/// read it.
+std::string nest_inputs(std::span<const BoundFrom* const> inputs, std::string_view clauses,
+                        Printer& printer);
+/// Calls `visit` for each column that the subquery or the functions of `item` read from outside it.
+void visit_outer_references(const BoundFrom& item, absl::FunctionRef<void(Bound)> visit);
 /// Returns `query` as a FROM item with a new alias.
 PrintedSource make_source(const PrintedQuery& query, Printer& printer);
 /// As `make_source`, for an uncorrelated `query` whose volatile outputs must be computed only once.

@@ -450,7 +450,8 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
   printer_.sources[query_.source] = {};
   level_.can_end_early = (use == QueryUse::kExists || query_.limit != nullptr) &&
                          !query_.is_correlated() && !query_.is_grouped && query_.order_by.empty();
-  if (!query_.from.empty()) level_.clauses = " FROM " + print_from(query_.from, printer_);
+  if (!query_.from.empty())
+    level_.clauses = " FROM " + print_from(query_.from, printer_, query_.where);
   if (&query_ == printer_.statement.query && printer_.statement.locks_rows) add_row_id_column();
   if (has_set_returning_calls() && (use == QueryUse::kOrderedRows || query_.is_correlated()))
     order_by_row_id();

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "sql/dialect/printer/printer.h"
+
+/// A set-returning call in FROM that expands a string or a document of the items before it.
+/// DuckDB's lateral join would store a copy of that value for each element, so the call moves into
+/// a select list over those items.
+namespace fenceline::dialect {
+
+/// Whether `item` is such a call, and reads only columns of `inputs`.
+bool expands_document(const BoundFrom& item, std::span<const BoundFrom* const> inputs,
+                      const Printer& printer);
+
+/// Returns a FROM item that joins the call, which is the last of `items`, with the others, whose
+/// SQL is `sql`. The terms of `filter` that read only those guard the call. With
+/// `keeps_unmatched_rows`, a call without rows yields NULL.
+std::string expand_document(std::span<const BoundFrom* const> items, std::string_view sql,
+                            Bound filter, bool keeps_unmatched_rows, Printer& printer);
+
+}  // namespace fenceline::dialect
