@@ -16,6 +16,8 @@ constexpr absl::Duration kMaxClockSkew = absl::Hours(1);
 /// A suspension or a jump of the monotonic clock looks like a step of the wall clock until the
 /// store answers again, so `now()` follows each step at first.
 constexpr Duration kCorrectionDelay = std::chrono::seconds(30);
+/// The servers of one store can have different clocks, so one agreement shows little.
+constexpr Duration kDistrustDuration = std::chrono::minutes(1);
 
 bool agrees_with(const StoreTime& store_time, absl::Time time) {
   return store_time.earliest - kTolerance <= time && time <= store_time.latest + kTolerance;
@@ -40,21 +42,29 @@ void CommitClock::record_in(proto::Lease& lease) {
   lease.set_is_store_clock_trusted(is_store_trusted_);
 }
 
+void CommitClock::distrust_store() {
+  is_store_trusted_ = false;
+  earliest_trust_ = effects_.get_time() + kDistrustDuration;
+}
+
 absl::Time CommitClock::select_time() {
   const absl::Time wall_time = effects_.get_wall_time();
   const std::optional<StoreTime>& store_time = effects_.get_store_time();
   if (store_time && agrees_with(*store_time, wall_time)) {
-    is_store_trusted_ = true;
+    is_store_trusted_ = effects_.get_time() >= earliest_trust_;
     return wall_time;
   }
-  if (!is_store_trusted_) return wall_time;
+  if (!is_store_trusted_) {
+    if (store_time) distrust_store();
+    return wall_time;
+  }
   if (last_reading_) {
     const absl::Duration elapsed =
         absl::FromChrono(effects_.get_time() - last_reading_->monotonic_time);
     const absl::Time continued_time = last_reading_->time + elapsed;
     if (absl::AbsDuration(continued_time - wall_time) < kMinStep) {
       // It is the store's clock that has moved.
-      if (store_time) is_store_trusted_ = false;
+      if (store_time) distrust_store();
       return wall_time;
     }
     if (absl::AbsDuration(last_reading_->wall_time + elapsed - wall_time) >= kMinStep)

@@ -41,10 +41,12 @@ class CommitClock {
   };
 
   absl::Time select_time();
+  void distrust_store();
 
   const Effects& effects_;
-  /// Whether the last reading of the store's clock agreed with this clock.
+  /// Whether the recent readings of the store's clock have agreed with this clock.
   bool is_store_trusted_ = false;
+  TimePoint earliest_trust_;
   /// Of `read_time`, from the first reading of the store's clock on.
   std::optional<Reading> last_reading_;
   TimePoint earliest_correction_;

@@ -66,6 +66,16 @@ TEST_F(Clocks, a_step_of_the_store_is_ignored_by_each_successor) {
   EXPECT_FALSE(clock_.find_corrected_time());
 }
 
+TEST_F(Clocks, a_store_whose_servers_disagree_overrules_no_successor) {
+  for (const int offset : {0, 10, 0}) {
+    store_offset_ = Seconds(offset);
+    EXPECT_EQ(measure_error(), Seconds(0));
+  }
+  take_over(Seconds(0));
+  store_offset_ = Seconds(10);
+  EXPECT_EQ(measure_error(), Seconds(0));
+}
+
 TEST_F(Clocks, a_jump_of_the_monotonic_clock_postdates_no_commit) {
   EXPECT_EQ(measure_error(), Seconds(0));
   monotonic_offset_ = Seconds(1800);
