@@ -78,6 +78,48 @@ def test_sequences_refuse_values_after_the_loss_of_their_counters(start_cluster)
     parse_report(back_up(cluster, database).run_offline_command("reincarnate"))
 
 
+def test_tables_are_restored_after_the_loss_of_the_counters(start_cluster):
+    cluster = start_cluster(HISTORY, replicas=0)
+    tables = ["restarted", "set_back", "unset", "dropped", "recreated"]
+    with cluster.connect() as writer:
+        writer.execute("CREATE SEQUENCE receipts")
+        for table in tables:
+            writer.execute(f"CREATE TABLE {table} (id serial PRIMARY KEY)")
+            lsn = commit_script(writer, f"INSERT INTO {table} VALUES (DEFAULT), (DEFAULT)")
+        writer.execute("TRUNCATE restarted, set_back, unset; DROP TABLE dropped, recreated")
+        writer.execute("SELECT nextval('receipts')")
+    objects = copy_database(cluster)
+    database = copy_objects(
+        cluster, "copy", omit_key(objects, list_blocks(objects, "counter_id")[-1])
+    )
+    accept_newest_point(database)
+    with database.connect("candidate", HISTORY) as connection:
+
+        def insert_row(table):
+            return connection.execute(f"INSERT INTO {table} DEFAULT VALUES RETURNING id").fetchone()
+
+        def restore_table(table, clause=""):
+            connection.execute(f"RESTORE TABLE {table} FOR SYSTEM_VERSION AS OF {lsn} {clause}")
+
+        connection.execute("ALTER SEQUENCE restarted_id_seq RESTART WITH 1000")
+        connection.execute("SELECT setval('set_back_id_seq', 1, false)")
+        connection.execute("CREATE TABLE recreated (id serial)")
+        restore_table("restarted", "INTO restarted_clone")
+        restore_table("unset", "INTO unset_clone")
+        for table in tables:
+            restore_table(table)
+            assert connection.execute(f"TABLE {table} ORDER BY id").fetchall() == [(1,), (2,)]
+        assert insert_row("restarted") == insert_row("restarted_clone") == (1000,)
+        assert insert_row("set_back") > (2,)
+        for table in ("unset_clone", "unset", "dropped", "recreated"):
+            with expect_error("55000"):
+                insert_row(table)
+            connection.execute(f"SELECT setval('{table}_id_seq', 70)")
+            assert insert_row(table) == (71,)
+        restore_table("dropped")
+        assert insert_row("dropped") > (71,)
+
+
 def test_option_of_a_point_accepts_no_further_loss_of_history(start_cluster):
     cluster = start_cluster(HISTORY, replicas=0)
     with cluster.connect() as writer:

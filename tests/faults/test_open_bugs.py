@@ -4,7 +4,7 @@ import struct
 
 import psycopg
 import pytest
-from support.backup import Backup, commit_script, copy_objects, omit_key, parse_report, read_objects
+from support.backup import Backup
 from support.erasure import INDEXED_SECRET, count_erased_purges, find_stored_secrets
 from support.waiting import wait_until
 
@@ -64,27 +64,6 @@ def test_statement_that_is_described_again_accepts_the_described_type(cluster):
         value_format = {23: "!i", 20: "!q"}[client.describe_prepared(b"insertion").param_type(0)]
         result = client.exec_prepared(b"insertion", [struct.pack(value_format, 5)], [1])
         assert result.error_message == b""
-
-
-@expect_failure("H803: a restore reads a lost counter", psycopg.errors.ObjectNotInPrerequisiteState)
-def test_table_is_restored_after_the_loss_of_the_counters(start_cluster):
-    cluster = start_cluster(replicas=0)
-    backup = Backup(cluster)
-    with cluster.connect() as writer:
-        writer.execute("CREATE TABLE invoices (id serial); CREATE SEQUENCE receipts")
-        lsn = commit_script(writer, "INSERT INTO invoices DEFAULT VALUES")
-        writer.execute("TRUNCATE invoices")
-        writer.execute("SELECT nextval('receipts')")
-    parse_report(backup.run_backup())
-    objects = read_objects(backup)
-    lost_key = max(key for key in objects if ".parquet" in key and b"counter_id" in objects[key])
-    database = copy_objects(cluster, "copy", omit_key(objects, lost_key))
-    option = database.run_offline_command("reincarnate").stderr.split()[-1]
-    parse_report(database.run_offline_command("reincarnate", option))
-    with database.connect("candidate") as connection:
-        connection.execute("ALTER SEQUENCE invoices_id_seq RESTART WITH 1000")
-        connection.execute(f"RESTORE TABLE invoices FOR SYSTEM_VERSION AS OF {lsn}")
-        assert connection.execute("TABLE invoices").fetchall() == [(1,)]
 
 
 def run_script(system, script):

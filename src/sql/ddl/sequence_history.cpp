@@ -32,6 +32,12 @@ bool is_trusted_copy(const StatementContext& context, const TableDefinition& cop
          (owner != nullptr && owner->second.is_superuser);
 }
 
+Result<std::optional<SequencePosition>> accept_lost_position(Result<SequencePosition> position) {
+  if (!position && position.error().code == ErrorCode::kObjectNotInPrerequisiteState)
+    return std::nullopt;
+  return position;
+}
+
 Int128 get_next_value(const SequenceDefinition& sequence, SequencePosition position) {
   return Int128{position.value} + (position.is_called ? sequence.increment : 0);
 }
@@ -52,6 +58,9 @@ Task<Result<SequenceHistory>> SequenceHistory::load_changes(const StatementConte
              sequence.name.name == change.new_entry().name();
     });
   };
+  if (const TableEntry* counter_table = past_snapshot.find_relation(kCounterTableName))
+    history.has_unrecorded_rewinds_ =
+        !context.catalog->get_snapshot()->find_table(counter_table->id);
   Status status;
   bool has_writes = false;
   std::map<std::string, std::optional<SequencePosition>> set_positions;
@@ -115,28 +124,54 @@ Task<Result<std::optional<Int128>>> SequenceHistory::find_unused_value(
     const StatementContext& context, const SequenceDefinition& target,
     std::span<const TableEntry> sources) const {
   CO_ASSIGN_OR_RETURN(const auto counters, co_await load_counters(context, sources));
-  std::vector<SequencePosition> positions;
+  std::vector<std::optional<SequencePosition>> positions;
   for (const auto& [counter_id, sequence] : counters) {
     if (counter_id != target.counter_id) {
-      CO_ASSIGN_OR_RETURN(positions.emplace_back(), co_await read_counter(context, sequence));
+      CO_ASSIGN_OR_RETURN(positions.emplace_back(),
+                          accept_lost_position(co_await read_counter(context, sequence)));
     }
     if (has_unrecorded_rewinds_) {
-      CO_ASSIGN_OR_RETURN(positions.emplace_back(),
-                          co_await read_counter(context, sequence, *past_snapshot_));
+      CO_ASSIGN_OR_RETURN(positions.emplace_back(), accept_lost_position(co_await read_counter(
+                                                        context, sequence, *past_snapshot_)));
     }
     for (auto [entry, end] = former_positions_.equal_range(counter_id); entry != end; ++entry) {
       const auto& [position, is_set, follows_writes] = entry->second;
       const Int128 value = get_next_value(sequence, position);
       const bool is_exhausted = value < sequence.minimum || value > sequence.maximum;
-      if (!is_set || (follows_writes && !is_exhausted)) positions.push_back(position);
+      if (!is_set || (follows_writes && !is_exhausted)) positions.emplace_back(position);
     }
   }
   std::optional<Int128> unused_value;
-  for (const SequencePosition position : positions) {
-    const Int128 value = get_next_value(target, position);
+  for (const std::optional<SequencePosition> position : positions) {
+    if (!position) continue;
+    const Int128 value = get_next_value(target, *position);
     if (!unused_value || precedes_value(target, *unused_value, value)) unused_value = value;
   }
   co_return unused_value;
+}
+
+Task<Result<std::optional<std::string>>> SequenceHistory::find_lost_counter(
+    const StatementContext& context, std::span<const TableEntry> sources) const {
+  const std::shared_ptr<const HistoryState> state = context.catalog->get_history();
+  if (state->lost_counter_ids->empty()) co_return std::nullopt;
+  const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
+  for (const TableEntry& source : sources) {
+    const TableEntry* last = snapshot->find_table(source.id);
+    if (last == nullptr) {
+      const auto replaced = std::ranges::find_last(replaced_entries_, source.id, &TableEntry::id);
+      const bool is_readable =
+          !replaced.empty() && !state->is_purged(source.id, past_snapshot_->get_lsn());
+      last = is_readable ? &replaced.front() : &source;
+    }
+    CO_ASSIGN_OR_RETURN(const auto version,
+                        co_await context.catalog->load_table(*last, context.interruption.get()));
+    const std::optional<SequenceDefinition>& sequence = version->definition->sequence;
+    if (!sequence) continue;
+    CO_ASSIGN_OR_RETURN(const auto position,
+                        accept_lost_position(co_await read_counter(context, *sequence)));
+    if (!position) co_return sequence->counter_id;
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace fenceline::ddl

@@ -29,6 +29,11 @@ class SequenceHistory {
                                                         const SequenceDefinition& target,
                                                         std::span<const TableEntry> sources) const;
 
+  /// Returns the last counter of one of `sources`, if its position is lost. No value is known to
+  /// follow that source, so `find_unused_value` ignores it.
+  Task<Result<std::optional<std::string>>> find_lost_counter(
+      const StatementContext& context, std::span<const TableEntry> sources) const;
+
  private:
   /// A position from which setval() has moved a counter.
   struct FormerPosition {
@@ -49,7 +54,7 @@ class SequenceHistory {
   std::vector<TableEntry> replaced_entries_;
   /// By counter ID.
   std::multimap<std::string, FormerPosition> former_positions_;
-  /// Release 3 recorded none of those.
+  /// Release 3 recorded none of those, and a recovery point can drop all positions.
   bool has_unrecorded_rewinds_ = false;
 };
 
@@ -57,6 +62,9 @@ class SequenceHistory {
 /// of a superuser, or of the owner of `original`.
 bool is_trusted_copy(const StatementContext& context, const TableDefinition& copy,
                      const TableDefinition& original);
+
+/// Turns the error of a counter that a recovery point has lost into an empty result.
+Result<std::optional<SequencePosition>> accept_lost_position(Result<SequencePosition> position);
 
 /// The value that `sequence` returns after `position`, unless that exceeds its limit.
 Int128 get_next_value(const SequenceDefinition& sequence, SequencePosition position);

@@ -1,5 +1,7 @@
 #include "sql/ddl/sequence_restore.h"
 
+#include <variant>
+
 #include "catalog/catalog.h"
 #include "common/cryptography.h"
 #include "sql/ddl/sequence_history.h"
@@ -50,8 +52,17 @@ std::vector<TableEntry> list_default_sequences(const StatementContext& context,
   return entries;
 }
 
+/// The next value of a sequence, or the lost counter whose unknown values it has to follow.
+using RestartPosition = std::variant<Int128, std::string>;
+
 /// Gives `sequence` a counter of its own, so that a rollback returns to the former one.
-Status restart_counter(SequenceDefinition& sequence, Int128 value, std::string_view name) {
+Status restart_counter(SequenceDefinition& sequence, const RestartPosition& position,
+                       std::string_view name) {
+  if (const auto* lost_id = std::get_if<std::string>(&position)) {
+    sequence.counter_id = make_lost_counter_id(*lost_id);
+    return {};
+  }
+  const Int128 value = std::get<Int128>(position);
   if (value != static_cast<std::int64_t>(value)) {
     return make_error(ErrorCode::kSequenceLimitExceeded,
                       "cannot restore sequence \"{}\": it has reached the limit of bigint", name);
@@ -64,11 +75,9 @@ Status restart_counter(SequenceDefinition& sequence, Int128 value, std::string_v
 /// Returns nothing if `relation` is past the values of `sources`, the last of which is itself. For
 /// a sequence that `table` does not own, the user needs the privilege of setval(), or that of
 /// nextval() to skip only its own former values.
-Task<Result<std::optional<Int128>>> find_restart_value(const StatementContext& context,
-                                                       const SequenceHistory& history,
-                                                       TableId table,
-                                                       const TableDefinition& relation,
-                                                       std::span<const TableEntry> sources) {
+Task<Result<std::optional<RestartPosition>>> find_restart_value(
+    const StatementContext& context, const SequenceHistory& history, TableId table,
+    const TableDefinition& relation, std::span<const TableEntry> sources) {
   if (!relation.sequence) co_return std::nullopt;
   const SequenceDefinition& sequence = *relation.sequence;
   const std::uint8_t privileges = get_privileges(*context.authorization, relation);
@@ -76,11 +85,20 @@ Task<Result<std::optional<Int128>>> find_restart_value(const StatementContext& c
     if ((privileges & kUsagePrivilege) == 0) co_return std::nullopt;
     sources = sources.last(1);
   }
+  // The operator has positioned a copy after the values of its original.
+  std::vector<TableEntry> others(sources.begin(), sources.end() - 1);
+  std::erase_if(others, [&](const TableEntry& entry) {
+    return entry.id == sequence.original_id || entry.id == sources.back().id;
+  });
+  CO_ASSIGN_OR_RETURN(const auto lost_id, co_await history.find_lost_counter(context, others));
+  if (lost_id) co_return *lost_id;
   CO_ASSIGN_OR_RETURN(const auto value,
                       co_await history.find_unused_value(context, sequence, sources));
   if (!value) co_return std::nullopt;
-  CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await read_position(context, sequence));
-  if (precedes_value(sequence, get_next_value(sequence, position), *value)) co_return value;
+  CO_ASSIGN_OR_RETURN(const auto position,
+                      accept_lost_position(co_await read_position(context, sequence)));
+  if (position && precedes_value(sequence, get_next_value(sequence, *position), *value))
+    co_return *value;
   co_return std::nullopt;
 }
 
@@ -358,7 +376,7 @@ class SequenceRestore {
     if (is_copy && is_reversed) {
       adopted.increment = former.increment;
       adopted.start = former.start;
-      CO_RETURN_IF_ERROR(restart_counter(adopted, former.start, editor.get_name().name));
+      CO_RETURN_IF_ERROR(restart_counter(adopted, Int128{former.start}, editor.get_name().name));
     }
     const bool is_narrower = describe_type(adopted.type).size < describe_type(former.type).size;
     // The sequence of an identity column follows the type of that column.
@@ -393,13 +411,16 @@ class SequenceRestore {
                           co_await table_.reserve_name("", sequence.column->name, "seq"));
     }
     SequenceDefinition copy = get_sequence(sequence.relation);
-    CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await read_counter(context_, copy));
+    CO_ASSIGN_OR_RETURN(const auto position,
+                        accept_lost_position(co_await read_counter(context_, copy)));
     const std::vector<TableEntry> sources = list_sources(sequence);
     CO_ASSIGN_OR_RETURN(const auto unused_value,
                         co_await history.find_unused_value(context_, copy, sources));
-    Int128 value = get_next_value(copy, position);
+    Int128 value = get_next_value(copy, position.value_or(SequencePosition{copy.first_value}));
     if (unused_value && precedes_value(copy, value, *unused_value)) value = *unused_value;
-    CO_RETURN_IF_ERROR(restart_counter(copy, value, entry.name.name));
+    CO_ASSIGN_OR_RETURN(const auto lost_id, co_await history.find_lost_counter(context_, sources));
+    CO_RETURN_IF_ERROR(
+        restart_counter(copy, lost_id ? RestartPosition(*lost_id) : value, entry.name.name));
     // No other table may take the sequence of a clone for the original.
     copy.original_id =
         sequence.is_owned && is_clone_ ? TableId() : get_original_id(sequence.relation);

@@ -1,6 +1,7 @@
 #include "sql/query/sequence_counters.h"
 
 #include "catalog/table_scan.h"
+#include "common/cryptography.h"
 #include "sql/query/statement_context.h"
 #include "transaction/row_changes.h"
 #include "transaction/table_editor.h"
@@ -8,6 +9,8 @@
 namespace fenceline {
 namespace {
 
+/// A counter ID that shares this many bytes with a lost one is lost too. The rest keeps it unique.
+constexpr std::size_t kLostPrefixSize = 8;
 constexpr std::array kColumnNames{"counter_id", "value", "is_called"};
 constexpr std::array<DataType, 3> kColumnTypes{
     {{TypeId::kBytea}, {TypeId::kBigint}, {TypeId::kBoolean}}};
@@ -64,10 +67,18 @@ Result<SequenceRange> compute_next_range(const SequenceDefinition& sequence, std
 }
 
 Status check_initial_position(const Catalog& catalog, const SequenceDefinition& sequence) {
-  if (!catalog.get_history()->lost_counter_ids->contains(sequence.counter_id)) return {};
+  const auto lost_ids = catalog.get_history()->lost_counter_ids;
+  const std::string prefix = sequence.counter_id.substr(0, kLostPrefixSize);
+  const auto lost_id = lost_ids->lower_bound(prefix);
+  if (lost_id == lost_ids->end() || !lost_id->starts_with(prefix)) return {};
   return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                     "a recovery point has lost the position of a sequence; set it with setval() or "
                     "ALTER SEQUENCE ... RESTART WITH");
+}
+
+std::string make_lost_counter_id(std::string_view lost_id) {
+  return generate_random_bytes(lost_id.size())
+      .replace(0, kLostPrefixSize, lost_id, 0, kLostPrefixSize);
 }
 
 Task<Result<SequencePosition>> read_counter(const StatementContext& context,

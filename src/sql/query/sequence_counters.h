@@ -40,6 +40,10 @@ struct SequenceRange {
 [[nodiscard]] Status check_initial_position(const Catalog& catalog,
                                             const SequenceDefinition& sequence);
 
+/// Returns the ID of a new counter for which `check_initial_position` fails, as it does for
+/// `lost_id`.
+std::string make_lost_counter_id(std::string_view lost_id);
+
 /// Reads the server's newest snapshot at every isolation level.
 Task<Result<SequencePosition>> read_counter(const StatementContext& context,
                                             const SequenceDefinition& sequence);
