@@ -59,16 +59,35 @@ std::vector<TypedSql> print_keys(const BoundExpression& node, Printer& printer) 
   return make_comparison_keys(print_expressions(node.arguments, printer), node.name);
 }
 
+/// Whether the kAny or kAll `node` searches a recursive query for one value. The search must then
+/// end at the deciding row, since the recursion may have no other end.
+bool searches_recursion(const BoundExpression& node, const Printer& printer) {
+  const BoundQuery& query = *node.subquery;
+  if (node.kind == kSubquery || node.flags.is_volatile || query.is_correlated() ||
+      query.from.size() != 1 || query.from[0]->common_table == nullptr)
+    return false;
+  bool reads_row = false;
+  visit_columns(*node.arguments[0],
+                [&](Bound column) { reads_row |= column->source != node.source; });
+  const BoundCommonTable& table = *query.from[0]->common_table;
+  return !reads_row && !node.arguments[0]->flags.has_subquery &&
+         !node.arguments[0]->flags.has_aggregate && !node.arguments[0]->flags.has_window_call &&
+         !node.arguments[0]->flags.has_unnest &&
+         (table.is_recursive || printer.recursive_queries.contains(table.id));
+}
+
 /// Prints a kAny, kAll or kSubquery whose argument reads the rows of its subquery.
 TypedSql compare_with_subquery(const BoundExpression& node, Printer& printer) {
-  const PrintedQuery query = print_query(*node.subquery, printer, QueryUse::kUnorderedRows);
+  const bool ends_early = searches_recursion(node, printer);
+  const PrintedQuery query = print_query(*node.subquery, printer,
+                                         ends_early ? QueryUse::kExists : QueryUse::kUnorderedRows);
   const PrintedSource& source = printer.sources[node.source] =
       node.subquery->is_volatile && !node.subquery->is_correlated()
           ? make_isolated_source(query, printer)
           : make_source(query, printer);
   const Bound condition = node.arguments[0];
   const bool is_any = node.kind == kAny;
-  if (node.kind != kSubquery && condition->kind == kComparison) {
+  if (node.kind != kSubquery && condition->kind == kComparison && !ends_early) {
     const std::vector<TypedSql> keys = print_keys(*condition, printer);
     return make_sql(kBooleanType, "({} {} {} (SELECT {} FROM {}))", keys[0].sql, condition->name,
                     is_any ? "ANY" : "ALL", keys[1].sql, source.sql);
@@ -93,11 +112,13 @@ TypedSql compare_with_subquery(const BoundExpression& node, Printer& printer) {
   // The search for an unknown result has no hash key, and compares all pairs of rows.
   if (printer.filter_conjuncts.contains(&node))
     return make_sql(kBooleanType, "(EXISTS (SELECT 1 FROM {} WHERE {}))", source.sql, test);
-  // The first row with the deciding result decides; otherwise an unknown result does.
-  return make_sql(kBooleanType,
-                  "CASE WHEN EXISTS (SELECT 1 FROM {0} WHERE {1}{2}) THEN {3} "
-                  "WHEN NOT EXISTS (SELECT 1 FROM {0} WHERE {2} IS NULL) THEN NOT {3} END",
-                  source.sql, is_any ? "" : "NOT ", test, is_any);
+  // The first row with the deciding result decides; otherwise an unknown result does. DuckDB runs
+  // both searches, so the second also ends at that row.
+  return make_sql(
+      kBooleanType,
+      "CASE WHEN EXISTS (SELECT 1 FROM {0} WHERE {1}{2}) THEN {3} "
+      "WHEN NOT EXISTS (SELECT 1 FROM {0} WHERE ({1}{2}) IS NOT FALSE) THEN NOT {3} END",
+      source.sql, is_any ? "" : "NOT ", test, is_any);
 }
 
 /// Returns the result of the condition of `node` for each element of its array. The operand is
