@@ -1,15 +1,17 @@
-# F218: ANY and a correlated EXISTS do not end an unbounded recursion
+# F218: A correlated EXISTS or a shared join does not end an unbounded recursion
 
-- State: open
-- Test: ``
+- State: partly fixed
+- Test: `tests/cluster/test_refused_forms.py::test_any_and_all_end_a_recursion_at_the_deciding_row`
 
 **Found by** a model-run test.
 
-**Symptom.** `5 < ANY (...)`, a correlated `EXISTS` and a shared join over an unbounded recursion end only with 57014.
+**Symptom.** `5 < ANY (...)`, a correlated `EXISTS` and a shared join over an unbounded recursion ended only with 57014.
 
 **Cause.** They are joins or materialized queries, which read their whole input.
 
-**Fix.** None. `ANY` as two `EXISTS` would not help, because DuckDB also runs the search for an unknown result, which
-never ends. The other forms need a join that reads its inner input only as far as necessary.
+**Fix.** `ANY` and `ALL` with a constant operand become two `EXISTS`. DuckDB always runs both, so the second searches
+for a deciding or an unknown result, and ends no later than the first. The other forms need a join that reads its inner
+input only as far as necessary, which DuckDB lacks.
 
-**Cost.** None.
+**Cost.** Such an `ANY` computes its part of the recursion twice. A correlated `EXISTS` and a shared join still run
+until their timeout.

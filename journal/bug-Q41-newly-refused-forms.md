@@ -4,7 +4,7 @@
 - Test: `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql`
 - Change: Volatile functions such as `random()` work in correlated subqueries, `FROM` functions, group, sort and window keys and row comparisons. So do a varying `ntile` argument, an infinite or computed zero `RANGE` offset, quotation markers in `substring`, and grouping sets over a value and its cast or over an outer column.
 - Upgrade: Rewrite queries that use a volatile function in a position that docs/sql-functions.md lists as unsupported: compute the value in a top-level `WITH` query, or in a subquery in `FROM` of the outer query.
-- Known issue: These fail with 0A000: `random()` and other volatile functions in the positions that docs/sql-functions.md lists, such as a `WITH` query inside a correlated subquery, and a repeated empty grouping set in a correlated subquery. Compute the value in a top-level `WITH` query or in the outer query, and use `UNION ALL` for the repeated set.
+- Known issue: These fail with 0A000: `random()` and other volatile functions in the positions that docs/sql-functions.md lists, such as a shared `WITH` query inside a correlated subquery, and a repeated empty grouping set in a correlated subquery. Compute the value in a top-level `WITH` query or in the outer query, and use `UNION ALL` for the repeated set.
 
 **Found by** a model-run comparison of the documents with those of release 1.
 
@@ -23,7 +23,8 @@ the two split offsets (`strings.sql`). Of 1,200 random queries with volatile con
 1,500 random patterns, none gave another result than PostgreSQL, other than 0A000.
 
 What remains: PostgreSQL's plan decides how often an uncorrelated input of a correlated subquery runs, so no
-one answer matches it. A volatile `WITH` query there cannot be copied for each reference. A subquery that
+one answer matches it. A volatile `WITH` query there cannot be copied for each reference, so it is
+inlined only as the one `FROM` item of its own query (`test_correlated_with_query_runs_once_for_each_outer_row`). A subquery that
 reads only columns from further out, or none within a recursive term, must run less often than DuckDB's join
 runs it. For an empty input, that join restores one empty grouping set, not several.
 

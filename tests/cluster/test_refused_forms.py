@@ -6,7 +6,7 @@ import pytest
 QUERIES = {
     "Q41: the form is refused": [
         "SELECT (SELECT r + n FROM (SELECT floor(random()) r) u) FROM t",
-        "SELECT (WITH w AS (SELECT n + floor(random()) r) SELECT r FROM w) FROM t",
+        "SELECT (WITH w AS (SELECT n + floor(random()) r) SELECT sum(r) FROM w, w v (s)) FROM t",
         "SELECT n FROM t WHERE (floor(random()), n) IN (SELECT 0, 2)",
         "SELECT c FROM t, LATERAL (SELECT count(*) c WHERE n > 1 GROUP BY GROUPING SETS ((), ()))",
     ],
@@ -120,3 +120,22 @@ def test_exists_ends_a_recursion_through_another_named_query(cluster):
         SELECT EXISTS (SELECT FROM s WHERE m = 8), EXISTS (SELECT FROM s WHERE m = 10)"""
     with cluster.connect() as connection:
         assert connection.execute(query).fetchall() == [(True, True)]
+
+
+@pytest.mark.parametrize(
+    "search",
+    [
+        "5 < ANY (SELECT n FROM r)",
+        "5 > ALL (SELECT nullif(n, 2) FROM r)",
+        "(5, 1) < ANY (SELECT n, 1 FROM r WHERE n % 2 = 0)",
+        "0 = ANY (SELECT n FROM r LIMIT 4)",
+        "0 = ANY (SELECT nullif(n, 2) FROM r LIMIT 4)",
+        "0 < ALL (SELECT nullif(n, 2) FROM r LIMIT 4)",
+    ],
+)
+def test_any_and_all_end_a_recursion_at_the_deciding_row(cluster, postgres, search):
+    query = f"""
+        WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 + 0 / (500 - n) FROM r)
+        SELECT {search}"""
+    with cluster.connect() as actual, postgres.connect() as reference:
+        assert actual.execute(query).fetchall() == reference.execute(query).fetchall()

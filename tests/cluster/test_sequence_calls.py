@@ -405,3 +405,19 @@ def test_limit_and_offset_are_evaluated_once(connections, query, limits):
         f"""CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 20);
         CREATE SEQUENCE s START 2; {query.format(limits)}; SELECT nextval('s')""",
     )
+
+
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        "WITH w AS (SELECT n * 100 + nextval('s') v) SELECT v + v FROM w",
+        "WITH w AS (SELECT g, nextval('s') v FROM generate_series(0, n) g) "
+        "SELECT sum(v) FROM w WHERE g > 0",
+    ],
+)
+def test_correlated_with_query_runs_once_for_each_outer_row(connections, subquery):
+    compare_script(
+        connections,
+        f"""CREATE SEQUENCE s; SELECT ({subquery}) FROM unnest(ARRAY[0, 1, 1]) n;
+        SELECT currval('s')""",
+    )

@@ -24,7 +24,6 @@ def fetch_value(connection, query):
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT 5 < ANY (SELECT n FROM r)",
         "SELECT bool_and(EXISTS (SELECT FROM r WHERE n > id)) FROM generate_series(1, 2) id",
         """, s AS (SELECT n FROM r JOIN generate_series(1, 2) id ON id <= n)
         SELECT EXISTS (SELECT FROM s) AND EXISTS (SELECT FROM s WHERE n = 3)""",

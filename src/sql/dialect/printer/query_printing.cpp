@@ -85,6 +85,20 @@ PrintedQuery print_recursive_union(const BoundCommonTable& table, const std::str
   return result;
 }
 
+/// Returns a volatile WITH query of `query` that nothing but the FROM of `query` reads, if a named
+/// query would differ from PostgreSQL. That computes only the rows before a LIMIT, and runs a
+/// correlated one for each outer row, unless it reads only columns from further out.
+const BoundCommonTable* find_streamed_table(const BoundQuery& query) {
+  if (query.from.size() != 1) return nullptr;
+  const BoundCommonTable* table = query.from[0]->common_table;
+  const bool is_streamed =
+      std::ranges::contains(query.with, table) && !table->is_recursive &&
+      table->reference_count == 1 && table->query->is_volatile &&
+      (table->query->is_correlated() ? query.depth == 1
+                                     : query.limit != nullptr && query.depth == 0);
+  return is_streamed ? table : nullptr;
+}
+
 /// Whether PostgreSQL runs an uncorrelated input of the correlated `query` again for each outer row
 /// depends on its plan. A WITH query of `query` would be copied for each reference.
 void check_volatile_inputs(const BoundQuery& query) {
@@ -95,7 +109,11 @@ void check_volatile_inputs(const BoundQuery& query) {
   check_input(query.left);
   check_input(query.right);
   visit_sources(query.from, [&](const BoundFrom& item) { check_input(item.subquery); });
-  if (std::ranges::any_of(query.with, &BoundQuery::is_volatile, &BoundCommonTable::query))
+  const BoundCommonTable* streamed_table = find_streamed_table(query);
+  if (std::ranges::any_of(query.with, [&](const BoundCommonTable* table) {
+        return table->query->is_volatile &&
+               (table != streamed_table || !table->query->is_correlated());
+      }))
     throw_unsupported("a volatile function in a WITH query of a correlated subquery");
 }
 
@@ -137,16 +155,6 @@ PrintedQuery number_sorted_rows(const PrintedQuery& query, Printer& printer) {
   PrintedSource source = make_source(query, printer);
   source.columns.push_back({"row_number() OVER ()", kBigintType});
   return hide_order_columns(select_from(source.columns, source.sql), 1, printer);
-}
-
-/// Returns a volatile WITH query of `query` that nothing but the FROM of `query` reads, if LIMIT
-/// can end that early. PostgreSQL computes only the rows that are read.
-const BoundCommonTable* find_streamed_table(const BoundQuery& query) {
-  if (query.limit == nullptr || query.depth > 0 || query.from.size() != 1) return nullptr;
-  const BoundCommonTable* table = query.from[0]->common_table;
-  const bool is_streamed = std::ranges::contains(query.with, table) && !table->is_recursive &&
-                           table->reference_count == 1 && table->query->is_volatile;
-  return is_streamed ? table : nullptr;
 }
 
 /// The SQL of OFFSET and of WITH TIES repeats the row counts. Appends a query that computes the
@@ -220,7 +228,8 @@ std::string print_with(std::span<const BoundCommonTable* const> tables, std::siz
     if (table == streamed_table) body = fmt::format("(SELECT * FROM {} OFFSET 0)", body);
     // DuckDB keeps the duplicates of a UNION that could recurse but does not.
     if (is_recursive && !table->is_recursive) body = fmt::format("(SELECT * FROM {})", body);
-    if (table->query->is_volatile) ++printer.volatile_subquery_count;
+    if (table->query->is_volatile && !table->query->is_correlated())
+      ++printer.volatile_subquery_count;
     if (table->is_recursive && !table->query->is_volatile) {
       printer.recursive_queries[table->id] =
           fmt::format("(WITH RECURSIVE {0} AS {1} SELECT * FROM {0})", name, body);
