@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <ranges>
 
 namespace fenceline::transfer {
@@ -412,8 +413,20 @@ Status ImportLedger::check_moved_rows(SqlClient& client,
                                       std::span<const ObjectInput> objects) const {
   ASSIGN_OR_RETURN(const RowHistory history,
                    RowHistory::fetch(client, target_, target_.start_time));
-  if (!history.has_other_commits) return {};
+  std::int64_t min_microseconds = std::numeric_limits<std::int64_t>::min();
+  if (!history.has_other_commits) {
+    // A history that lacks the commit of a new entry would also lack a move of its rows.
+    const std::string sql = fmt::format(
+        "SELECT has_table_privilege({}::oid, 'SELECT') AND EXISTS (SELECT 1 FROM fenceline.history "
+        "WHERE committed_at >= $1::timestamptz), {}",
+        target_.stored_oid, format_microseconds("$1::timestamptz"));
+    ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {target_.start_time}));
+    if (rows.at(0).at(0) == "t") return {};
+    min_microseconds = std::stoll(rows[0].at(1));
+  }
   ASSIGN_OR_RETURN(std::vector<ForeignEntry> entries, fetch_foreign_entries(client, objects));
+  std::erase_if(entries,
+                [&](const ForeignEntry& entry) { return entry.microseconds < min_microseconds; });
   // `insert_entries` has written those of the parent.
   std::erase_if(entries, [&](const ForeignEntry& entry) {
     return entry.table_condition == "table_oid = " + target_.stored_oid;

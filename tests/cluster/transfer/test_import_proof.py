@@ -1,7 +1,7 @@
 """A file of another table loads only if the history shows each origin of the target's rows."""
 
 import pytest
-from support.object_source import MONTH_FILES, MONTH_ROWS
+from support.object_source import MONTH_FILES, MONTH_ROWS, ObjectSource
 from support.rewriting_proxy import start_rewriting_proxy
 from support.statements import copy_in, copy_out
 
@@ -107,3 +107,28 @@ def test_batch_that_spans_the_entry_of_another_table_is_its_own(cluster, databas
         source.run_import(key="month=1", dsn=dsn)
     source.run_import()
     assert source.read_rows() == [(1, 0), *MONTH_ROWS]
+
+
+def test_refuses_files_whose_rows_arrive_during_an_import_without_the_history(start_cluster):
+    cluster = start_cluster("--history-retention=0", replicas=0)
+    if cluster.store:
+        cluster.store.set_listing_delay(0)
+    with cluster.connect() as database:
+        database.execute(
+            "CREATE TABLE source (month int, id int); CREATE TABLE target (LIKE source)"
+        )
+        source = ObjectSource(cluster, database)
+        source.write_objects(MONTH_FILES)
+        batches = []
+
+        def copy_before_second_batch(data):
+            if b"BEGIN ISOLATION" in data:
+                batches.append(data)
+                if len(batches) == 2:
+                    source.run_import(key="month=2", table="source")
+                    database.execute("INSERT INTO target TABLE source")
+            return data
+
+        with start_rewriting_proxy(cluster.dsns["candidate-1"], copy_before_second_batch) as dsn:
+            assert "another table" in source.run_import(dsn=dsn, exit_status=1)
+        assert source.read_rows() == MONTH_ROWS[:4]
