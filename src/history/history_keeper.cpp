@@ -110,9 +110,11 @@ Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request
 
 Task<Result<bool>> HistoryKeeper::add_orphans(PurgePlan& plan, TransactionId end) {
   const HistoryReader reader(make_store_loader(reader_), catalog_);
-  CO_ASSIGN_OR_RETURN(const auto orphans,
-                      co_await find_orphaned_objects(
-                          reader, writer_, end, kMaxPurgedObjectCount - plan.step.garbage.size()));
+  GarbageQueue queue;
+  if (options_.fetch_garbage_queue) queue = co_await options_.fetch_garbage_queue();
+  CO_ASSIGN_OR_RETURN(const auto orphans, co_await find_orphaned_objects(
+                                              reader, queue, writer_, end,
+                                              kMaxPurgedObjectCount - plan.step.garbage.size()));
   plan.report.keeps_orphans = !orphans;
   if (orphans) std::ranges::copy(orphans->objects, std::back_inserter(plan.step.garbage));
   co_return orphans && !orphans->has_future_orphans;
@@ -120,12 +122,17 @@ Task<Result<bool>> HistoryKeeper::add_orphans(PurgePlan& plan, TransactionId end
 
 Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) {
   const std::shared_ptr<const HistoryState> state = catalog_.get_history();
+  // Without a history, only the collector meets a lost object, and it records nothing.
+  const bool may_have_orphans = state->index->has_orphans() || options_.retention == Duration();
   // After this record, the snapshot has each commit that `state` counts as decided.
-  if (state->index->has_orphans())
-    CO_RETURN_IF_ERROR(co_await commit_step(HistoryStep(*state), nullptr));
-  CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await prepare_purge(request));
+  if (may_have_orphans) CO_RETURN_IF_ERROR(co_await commit_step(HistoryStep(*state), nullptr));
+  Result<PurgePlan> prepared = co_await prepare_purge(request);
+  if (!prepared && is_object_damage(prepared.error()))
+    prepared.error().message +=
+        "; if that persists, run `fenceline verify`, and see docs/recovery.md";
+  CO_ASSIGN_OR_RETURN(PurgePlan plan, std::move(prepared));
   bool has_all_orphans = false;
-  if (state->index->has_orphans()) {
+  if (may_have_orphans) {
     CO_ASSIGN_OR_RETURN(has_all_orphans, co_await add_orphans(plan, state->first_open_transaction));
   } else if (plan.has_damaged_garbage) {
     HistoryStep step(*catalog_.get_history());
@@ -150,7 +157,7 @@ Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) 
   }
   while (status && !remaining.empty())
     status = co_await commit_purge_step(HistoryStep(*catalog_.get_history()), remaining);
-  if (status && has_all_orphans) {
+  if (status && has_all_orphans && state->index->has_orphans()) {
     HistoryStep step(*catalog_.get_history());
     step.update.mutable_index()->clear_has_orphans();
     status = co_await commit_step(std::move(step), nullptr);

@@ -9,6 +9,7 @@
 #include "catalog/catalog.h"
 #include "common/event.h"
 #include "history/purge_request.h"
+#include "log/garbage_queue.h"
 #include "replication/commit_log.h"
 #include "replication/replication_status.h"
 
@@ -25,6 +26,8 @@ struct HistoryOptions {
   std::function<absl::Time()> read_wall_clock;
   /// Commits a version of the table without merged index segments.
   std::function<Task<Status>(TableEntry)> drop_merged_segments;
+  /// Optional. Without it, the search for orphans also returns the queued garbage.
+  std::function<Task<GarbageQueue>()> fetch_garbage_queue;
 };
 
 /// Runs the steps of history_step.h, one at a time, while this server is the primary. It keeps no

@@ -70,12 +70,18 @@ Task<Result<bool>> mark_retained_objects(const HistoryReader& reader, ObjectMark
 }  // namespace
 
 Task<Result<std::optional<Orphans>>> find_orphaned_objects(const HistoryReader& reader,
+                                                           const GarbageQueue& queue,
                                                            ObjectWriter& lister, TransactionId end,
                                                            std::size_t max_count) {
   ObjectMarks marks(reader.get_loader());
   const Result<bool> has_future_orphans = co_await mark_retained_objects(reader, marks);
   if (!has_future_orphans && is_object_damage(has_future_orphans.error())) co_return std::nullopt;
   CO_RETURN_IF_ERROR(has_future_orphans);
+  std::vector<Garbage> queued_objects;
+  for (std::size_t index = 0; index < queue.size(); ++index)
+    std::ranges::copy(decode_garbage(queue.get_batch(index).objects()),
+                      std::back_inserter(queued_objects));
+  CO_RETURN_IF_ERROR(co_await marks.select_garbage(std::move(queued_objects)));
   std::vector<Garbage> orphans;
   for (std::string start_after;;) {
     const RequestOptions options{RequestClass::kCollection, make_deadline(kPageTimeout)};

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "history/history_reader.h"
+#include "log/garbage_queue.h"
 
 namespace fenceline {
 
@@ -13,12 +14,13 @@ struct Orphans {
   bool has_future_orphans = false;
 };
 
-/// Lists the bucket, and returns the objects of the transactions before `end` that neither a table
-/// nor the unreleased history references. They can include queued garbage. The snapshot of `reader`
-/// must have each commit of those transactions. Reads all metadata.
+/// Lists the bucket, and returns the objects of the transactions before `end` that no table, no
+/// unreleased history and no entry of `queue` references. The snapshot of `reader` must have each
+/// commit of those transactions. Reads all metadata.
 ///
 /// Returns nothing if a damaged object hides references, or if there are over `max_count`.
 Task<Result<std::optional<Orphans>>> find_orphaned_objects(const HistoryReader& reader,
+                                                           const GarbageQueue& queue,
                                                            ObjectWriter& lister, TransactionId end,
                                                            std::size_t max_count);
 

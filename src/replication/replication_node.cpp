@@ -607,6 +607,12 @@ Task<Result<Lsn>> ReplicationNode::fetch_latest_lsn(Deadline deadline) {
                        lsn ? lsn->error().message : "timeout");
 }
 
+Task<GarbageQueue> ReplicationNode::fetch_garbage_queue() {
+  const AsyncValue<GarbageQueue> result;
+  post_event([this, result] { result.set(node_->get_log().get_state().garbage); });
+  co_return co_await result.wait();
+}
+
 Task<Status> ReplicationNode::confirm_unknown_outcomes() {
   const AsyncValue<bool> result;
   post_event([this, result] {

@@ -1,9 +1,10 @@
 """A purge also erases the objects that only a lost or damaged one has referenced."""
 
+import pytest
 from support.backup import Backup
 from support.erasure import INDEXED_SECRET as SECRET
-from support.erasure import find_stored_secrets
-from support.history_damage import recover_from_loss
+from support.erasure import count_erased_purges, find_stored_secrets
+from support.history_damage import purge_after_damage, recover_from_loss
 from support.store_emulator import BUCKET
 from support.waiting import wait_until
 
@@ -53,3 +54,32 @@ def test_purge_erases_the_blocks_of_a_damaged_unused_manifest(start_cluster):
         wait_until(lambda: not find_stored_secrets(store))
         assert writer.execute("SELECT count(email) FROM customers").fetchone() == (20000,)
     cluster.wait_for_collection()
+
+
+@pytest.mark.parametrize(
+    "retention",
+    [
+        "0",
+        pytest.param(
+            "1ms",
+            marks=pytest.mark.xfail(
+                reason="J105: the collector records no loss", strict=True, raises=TimeoutError
+            ),
+        ),
+    ],
+)
+def test_purge_erases_the_blocks_of_a_manifest_that_the_collector_has_missed(
+    start_cluster, retention
+):
+    cluster = start_cluster("--retention=0s", f"--history-retention={retention}", replicas=0)
+    store = Backup(cluster, "database")
+    with cluster.connect() as writer:
+        writer.execute(f"{CREATE_TABLES}; {LOAD.format(SECRET)}")
+        (key,) = wait_until(lambda: [key for key in store.list_keys() if key.endswith(".manifest")])
+        store.s3.delete_object(Bucket=BUCKET, Key=f"{store.prefix}/{key}")
+        writer.execute("TRUNCATE customers")
+        wait_until(lambda: "history_objects" not in cluster.run_offline_command("verify").stdout)
+        assert find_stored_secrets(store)
+        purge_after_damage(writer, "customers")
+    wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
+    wait_until(lambda: not find_stored_secrets(store), timeout_s=5)
