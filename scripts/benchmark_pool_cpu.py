@@ -7,9 +7,14 @@ The pool's disks hold all data, and a replica's memory holds 3% of it.
 import argparse
 import json
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+
+from support.cluster_supervisor import supervise_cluster
 
 CLUSTER_OPTIONS = (
     *("--replicas=12", "--standbys=0", "--store-profile=fast", "--log-delay=50ms"),
@@ -56,10 +61,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         cluster = [options.bin / "fenceline", "cluster"]
         bench = [options.bin / "fenceline-bench", f"--cluster-dir={directory}"]
-        subprocess.check_output(
-            [*cluster, "up", f"--dir={directory}", "--detach", *CLUSTER_OPTIONS]
-        )
-        try:
+        with supervise_cluster(cluster[0], Path(directory), *CLUSTER_OPTIONS):
             subprocess.check_output([*bench, "load", *DATA_OPTIONS, *options.load_options])
             status = subprocess.check_output([*cluster, "status", f"--dir={directory}", "--json"])
             pids = [
@@ -67,8 +69,6 @@ def main() -> None:
             ]
             for index, rate in enumerate(options.rates):
                 measure_rate(bench, pids, rate, 1 if index > 0 else 12)
-        finally:
-            subprocess.check_output([*cluster, "down", f"--dir={directory}"])
 
 
 if __name__ == "__main__":

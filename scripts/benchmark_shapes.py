@@ -11,6 +11,7 @@ import functools
 import json
 import multiprocessing
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -18,8 +19,11 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+
 import psycopg
 from shape_workloads import SHAPES, Query, Shape, Traffic
+from support.cluster_supervisor import supervise_cluster
 
 type Status = dict[str, Any]
 
@@ -35,17 +39,13 @@ FILL_SECONDS = 5
 
 @contextlib.contextmanager
 def run_cluster(arguments: argparse.Namespace, name: str, *options: str) -> Iterator[Status]:
-    def run_command(*words: str) -> bytes:
-        program = arguments.bin / "fenceline"
-        directory = f"--dir={arguments.directory / name}"
-        return subprocess.check_output([program, "cluster", words[0], directory, *words[1:]])
-
+    program, directory = arguments.bin / "fenceline", arguments.directory / name
     address = (f"--host={arguments.host}", f"--base-port={arguments.base_port}")
-    run_command("up", "--detach", "--store-profile=fast", "--standbys=0", *address, *options)
-    try:
-        yield json.loads(run_command("status", "--json"))
-    finally:
-        run_command("down")
+    with supervise_cluster(
+        program, directory, "--store-profile=fast", "--standbys=0", *address, *options
+    ):
+        command = [program, "cluster", "status", f"--dir={directory}", "--json"]
+        yield json.loads(subprocess.check_output(command))
 
 
 def load_table(arguments: argparse.Namespace, name: str) -> dict[int, int]:

@@ -10,9 +10,14 @@ import json
 import re
 import shutil
 import subprocess
+import sys
 import time
 from collections import defaultdict
 from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+
+from support.cluster_supervisor import supervise_cluster
 
 THREAD_NAMES = ("replication", "stream", "residency")
 SAMPLED_REPLICA_COUNT = 10
@@ -95,21 +100,17 @@ def main() -> None:
     parser.add_argument("--tables", type=int, default=900)
     options = parser.parse_args()
     cluster = LocalCluster(options.bin_directory, options.directory)
-    start = ("up", "--detach", "--standbys=0")
+    start = (options.bin_directory / "fenceline", options.directory, "--standbys=0")
     if not options.directory.exists():
-        cluster.run_command(*start, "--replicas=1", "--store-profile=fast")
-        try:
+        with supervise_cluster(*start, "--replicas=1", "--store-profile=fast"):
             rows = f"--rows={options.tables * 20_000}"
             cluster.run_bench("load", f"--tables={options.tables}", rows, "--load-connections=16")
-        finally:
-            cluster.run_command("down")
     if options.replicas == 0:
         return
     for cache_directory in options.directory.glob("replica-*/cache"):
         shutil.rmtree(cache_directory)
     caches = ("--memory-cache=8MiB", "--disk-cache=6MiB")
-    cluster.run_command(*start, f"--replicas={options.replicas}", "--log-delay=50ms", *caches)
-    try:
+    with supervise_cluster(*start, f"--replicas={options.replicas}", "--log-delay=50ms", *caches):
         # A primary announces the members 5 s after its takeover.
         time.sleep(8)
         measure_job(cluster, "600 transactions:")
@@ -118,8 +119,6 @@ def main() -> None:
         time.sleep(IDLE_SECONDS)
         usage = subtract_usage(cluster.measure_usage(), before)
         print_figures("idle, per second:", {key: usage[key] / IDLE_SECONDS for key in usage})
-    finally:
-        cluster.run_command("down")
 
 
 if __name__ == "__main__":

@@ -2,8 +2,8 @@
 """Runs a profile on one machine, healthy and with zone faults, and prints each target's figure.
 
 `load` writes the data to DIRECTORY/loaded. `run` starts a new cluster on a copy of it for each
-scenario. The exit status is 1 if an answer was wrong or a run left no report; a missed target
-does not change it.
+scenario. The exit status is 1 if an answer was wrong, a server ended outside its
+scenario's fault, or a run left no report; a missed target does not change it.
 """
 
 import argparse
@@ -17,6 +17,10 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+
+from support.cluster_supervisor import UnexpectedExitError, supervise_cluster
 
 type Report = dict[str, Any]
 
@@ -108,15 +112,18 @@ def list_healthy_figures(report: Report) -> list[Figure]:
 
 
 @contextlib.contextmanager
-def run_cluster(arguments: argparse.Namespace, directory: Path, *options: str) -> Iterator[None]:
-    command = [(arguments.server_bin or arguments.bin) / "fenceline", "cluster"]
+def run_cluster(
+    arguments: argparse.Namespace, name: str, directory: Path, *options: str
+) -> Iterator[None]:
+    """`name` is that of a scenario, or "load"."""
     address = (f"--host={arguments.host}", f"--base-port={arguments.base_port}")
-    up_options = ("--detach", "--store-profile=fast", *address)
-    subprocess.check_output([*command, "up", f"--dir={directory}", *up_options, *options])
-    try:
+    with supervise_cluster(
+        (arguments.server_bin or arguments.bin) / "fenceline",
+        *(directory, "--store-profile=fast", *address, *options),
+        log_directory=arguments.output / f"{arguments.profile}-{name}.logs",
+        allows_restarts=bool(SCENARIOS.get(name)),
+    ):
         yield
-    finally:
-        subprocess.check_output([*command, "down", f"--dir={directory}"])
 
 
 def make_bench_command(arguments: argparse.Namespace, directory: Path, *options: str) -> list[str]:
@@ -138,7 +145,7 @@ def load_data(arguments: argparse.Namespace) -> None:
     directory = arguments.directory / "loaded"
     if directory.exists():
         sys.exit(f"{directory} exists; use the command run, or remove it")
-    with run_cluster(arguments, directory, "--replicas=0", "--standbys=0"):
+    with run_cluster(arguments, "load", directory, "--replicas=0", "--standbys=0"):
         options = ("load", *arguments.load_options)
         subprocess.run(make_bench_command(arguments, directory, *options), check=True)
 
@@ -158,14 +165,10 @@ def measure_scenario(arguments: argparse.Namespace, name: str) -> Report | None:
     with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as path:
         directory = Path(path)
         shutil.copytree(arguments.directory / "loaded", directory, dirs_exist_ok=True)
-        with run_cluster(arguments, directory, *cluster_options):
+        with run_cluster(arguments, name, directory, *cluster_options):
             command = make_bench_command(arguments, directory, *options, *arguments.run_options)
             exit_status = call_in_session(command, arguments.client_nice)
             print(f"{name}: fenceline-bench ended with {exit_status=}\n", flush=True)
-        log_directory = report_path.with_suffix(".logs")
-        log_directory.mkdir(exist_ok=True)
-        for log_path in directory.glob("*/output.log"):
-            shutil.copy(log_path, log_directory / f"{log_path.parent.name}.log")
     report: Report | None = json.loads(report_path.read_text() or "null")
     return report
 
@@ -230,4 +233,7 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    try:
+        main()
+    except UnexpectedExitError as error:
+        sys.exit(f"FAILED: {error}")

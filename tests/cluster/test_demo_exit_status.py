@@ -38,4 +38,4 @@ def test_fails_if_a_replica_dies_although_the_benchmark_passes(tmp_path):
         [ROOT_DIRECTORY / "scripts/demo", tmp_path], env=ENVIRONMENT, capture_output=True, text=True
     )
     assert result.returncode == 1, result.stderr
-    assert "FAILED: a replica has stopped" in result.stderr
+    assert "FAILED: replica-2 ended with exit_status=-9" in result.stderr

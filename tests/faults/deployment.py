@@ -12,6 +12,7 @@ import subprocess
 
 import psycopg
 from faults.tcp_proxy import TcpProxy
+from support.cluster_supervisor import copy_logs
 from support.programs import BIN_DIRECTORY, choose_loopback_host, make_history_environment
 from support.store_admin import StoreAdmin
 from support.waiting import wait_until
@@ -204,7 +205,7 @@ class Deployment:
             crashed += [process.name for marker in DEFECT_MARKERS if marker in process.read_log()]
         for server in self.servers.values():
             server.proxy.close()
-        assert not crashed, f"crashed: {crashed}"
+        assert not crashed, f"crashed: {crashed}; the logs are in {copy_logs(self.directory)}"
 
     @property
     def primary_dsn(self):

@@ -1,7 +1,6 @@
 """Runs a real cluster through `fenceline cluster`."""
 
 import contextlib
-import ctypes
 import json
 import os
 import signal
@@ -9,6 +8,7 @@ import subprocess
 import sys
 
 import psycopg
+from support.cluster_supervisor import adopt_orphaned_processes, copy_logs, read_process_names
 from support.minio import KEYS, run_minio
 from support.programs import (
     BIN_DIRECTORY,
@@ -27,12 +27,6 @@ EMULATOR_SECRETS = {
     "FENCELINE_EMULATOR_REPLICA_SECRET": REPLICA_KEYS["AWS_SECRET_ACCESS_KEY"],
 }
 ENVIRONMENT = {**os.environ, **KEYS, **EMULATOR_SECRETS, "AWS_SESSION_TOKEN": ""}
-PR_SET_CHILD_SUBREAPER = 36
-
-
-def adopt_orphaned_processes():
-    """Makes this process the parent of detached servers, so that it gets their exit statuses."""
-    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
 
 
 class Cluster:
@@ -80,28 +74,27 @@ class Cluster:
 
     def __exit__(self, *exception):
         self.processes.close()
+        failures = []
         for path in sorted(self.directory.glob("*/output.log")):
             log = path.read_text(errors="replace")
             print(f"--- {path.parent.name}\n{log[-4000:]}", file=sys.stderr)
             for marker in ("assertion failed", "Sanitizer", "runtime error:", "terminate called"):
-                assert marker not in log, f"{path} reports a defect"
-        self.check_exit_statuses()
+                if marker in log:
+                    failures.append(f"{path.parent.name} reports a defect")
+        self.check_exit_statuses(failures)
 
-    def check_exit_statuses(self):
+    def check_exit_statuses(self, other_failures=()):
         """Each process must have stopped cleanly, unless the test killed it or expects an error."""
-        failures = []
+        failures = list(other_failures)
         for process_id, name in self.process_names.items():
             exit_status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
             if exit_status not in (0, self.expected_exit_statuses.get(process_id)):
                 failures.append(f"{name} ended with exit_status={exit_status}")
         self.process_names.clear()
-        assert not failures, failures
+        assert not failures, f"{failures}; the logs are in {copy_logs(self.directory)}"
 
     def read_process_names(self):
-        paths = self.directory.glob("*/pid")
-        return {
-            int(line): path.parent.name for path in paths for line in path.read_text().split()[:1]
-        }
+        return read_process_names(self.directory)
 
     def get_process_id(self, name):
         return int((self.directory / name / "pid").read_text().split()[0])
