@@ -2,6 +2,9 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
+#include <functional>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -13,6 +16,20 @@ namespace fenceline::pool_simulator {
 
 /// The store requests per second that the primary divides.
 inline constexpr double kRequestLimit = 400;
+
+/// The limit of the store emulator: a token bucket that holds one second's requests.
+class StoreLimit {
+ public:
+  bool admit_request() {
+    if (refill_time_ >= make_deadline(1s)) return false;
+    refill_time_ =
+        std::max(refill_time_, Clock::now()) + std::chrono::round<Duration>(1s / kRequestLimit);
+    return true;
+  }
+
+ private:
+  TimePoint refill_time_;
+};
 
 /// What all parts of one simulation share.
 struct Environment {
@@ -36,6 +53,12 @@ struct Environment {
   bool is_traced = false;
   /// Those of `scenario`, until the faults stop.
   Faults faults = scenario.faults;
+  /// The store answers 503 beyond it.
+  StoreLimit store_limit;
+  /// Counts only the requests of servers that are in contact with the primary.
+  StoreLimit accounted_limit;
+  /// By peer address, for the last process at each. Tells it that its report has arrived.
+  std::map<std::string, std::function<void()>> report_observers;
   simulator::Statistics statistics;
   std::optional<std::string> violation;
 };

@@ -26,7 +26,8 @@ Scenario generate_scenario(std::uint64_t seed) {
                      .store_isolation_rate = draw_rate(0.1),
                      .join_rate = draw_rate(0.05),
                      .disagreement_rate = random.draw_chance(0.5) ? random.draw_fraction() : 0,
-                     .max_duration = 100ms + random.draw_duration(7s)}};
+                     .max_duration = 100ms + random.draw_duration(7s)},
+          .ends_without_primary = seed % 4 == 1};
 }
 
 }  // namespace fenceline::pool_simulator

@@ -48,6 +48,8 @@ enum class Defect : std::uint8_t {
   kIgnoresStoreDeadline,
   kSkipsAdmission,
   kIgnoresOverload,
+  kExemptsPrimary,
+  kIgnoresThrottling,
   kTakesWholeLimit,
   kKeepsFirstMembership,
   kIgnoresProbes,
@@ -68,6 +70,8 @@ struct Scenario {
   Defect defect = Defect::kNone;
   /// Extends the final overload until a server's own quota has applied for two whole windows.
   Duration extra_overload_duration{};
+  /// The primary then crashes, and the overload continues.
+  bool ends_without_primary = false;
 };
 
 /// Enables a random subset of the faults, so that no fault always masks another.

@@ -76,6 +76,9 @@ Server::Server(Environment& environment, Network& network, std::size_t index, st
     handlers[PeerRequestKind::kExtent] = std::bind_front(forward_extent_request, std::ref(cache_));
   serve_peers(host_, std::move(handlers), cache_.get_pool());
   host_.add_service(PeerService::kLogStream, std::bind_front(&Server::accept_follower, this));
+  environment.report_observers[format_as(host_.get_address())] = [this] {
+    store_.get_quota_check().record_report();
+  };
   spawn_task(context_.get_executor(), index == 0 ? lead_followers() : follow_primary());
 }
 
@@ -104,6 +107,7 @@ Task<> Server::check_read(std::uint32_t block_index, RequestClass request_class)
   const StoredObject block = make_block(block_index);
   const RequestOptions options{request_class};
   const TimePoint start_time = Clock::now();
+  const std::uint64_t throttled_count = environment_.statistics["throttled_requests"];
   // Half of the reads have the owner evaluate a slice.
   const std::size_t request_index = environment_.scheduler.draw_index(4);
   const std::string request = request_index < 2 ? std::to_string(block_index) : "";
@@ -134,9 +138,11 @@ Task<> Server::check_read(std::uint32_t block_index, RequestClass request_class)
   if (!bytes && bytes.error().code != ErrorCode::kSerializationFailure && !skips_cache) {
     environment_.report_violation("error is not retryable: " + description);
   }
-  const Duration timeout = request_class == RequestClass::kScan             ? kMaxScanTime
-                           : environment_.scenario.faults.can_delay_store() ? kMaxLookupTime
-                                                                            : kMaxUndelayedReadTime;
+  const bool is_store_delayed = environment_.scenario.faults.can_delay_store() ||
+                                environment_.statistics["throttled_requests"] > throttled_count;
+  const Duration timeout = request_class == RequestClass::kScan ? kMaxScanTime
+                           : is_store_delayed                   ? kMaxLookupTime
+                                                                : kMaxUndelayedReadTime;
   if (duration > timeout) environment_.report_violation("read timeout: " + description);
 }
 
@@ -154,6 +160,7 @@ ChannelHandlers Server::accept_follower(const std::shared_ptr<Channel>& channel)
   return {[this, channel](std::string_view bytes) {
             proto::FollowerReport report;
             FENCELINE_ASSERT(report.ParseFromString(bytes));
+            environment_.report_observers.at(report.peer_address())();
             publisher_.handle_report(channel, report);
           },
           [this, channel] { publisher_.remove_follower(channel); }};

@@ -37,6 +37,7 @@ class Simulation {
     wait_for_idle_store();
     check_ownership();
     check_overload();
+    if (environment_.scenario.ends_without_primary) check_overload_without_primary();
     check_termination();
   }
 
@@ -166,17 +167,18 @@ class Simulation {
     }
   }
 
+  void run_overload(Duration duration) {
+    const std::vector<Server*> running = list_running_servers();
+    for (Duration elapsed{}; elapsed < duration; elapsed += kPollInterval) {
+      running[scheduler_.draw_index(running.size())]->start_read(++next_block_,
+                                                                 RequestClass::kLookup);
+      advance_time(kPollInterval);
+    }
+  }
+
   /// Under more than twice the sustainable load, the cluster must use most of the limit, and no
   /// more.
   void check_overload() {
-    const std::vector<Server*> running = list_running_servers();
-    const auto run_overload = [&](Duration duration) {
-      for (Duration elapsed{}; elapsed < duration; elapsed += kPollInterval) {
-        running[scheduler_.draw_index(running.size())]->start_read(++next_block_,
-                                                                   RequestClass::kLookup);
-        advance_time(kPollInterval);
-      }
-    };
     // Uses up the saved bursts.
     run_overload(1s);
     const std::uint64_t earlier_count = get_request_count();
@@ -187,6 +189,26 @@ class Simulation {
       environment_.report_violation(fmt::format(
           "request limit missed: request_count={} in 1 s of overload with request_limit={}",
           request_count, kRequestLimit));
+    }
+  }
+
+  /// Only the store's 503s show this overload. They must bring the cluster back to the limit.
+  void check_overload_without_primary() {
+    for (Server* server : list_running_servers()) {
+      if (server->get_index() == 0) server->stop_server({});
+    }
+    // The grants expire, the store's burst ends, and its 503s last for a second.
+    run_overload(3s);
+    const std::uint64_t earlier_count = environment_.statistics["throttled_requests"];
+    run_overload(2s);
+    const std::uint64_t excess_count =
+        environment_.statistics["throttled_requests"] - earlier_count;
+    environment_.trace_event("without a primary: excess_count={}", excess_count);
+    // The shares grow between 503s, so that a store that has recovered is used again.
+    if (static_cast<double>(excess_count) > 0.1 * 2 * kRequestLimit) {
+      environment_.report_violation(fmt::format(
+          "request limit exceeded without a primary: excess_count={} in 2 s with request_limit={}",
+          excess_count, kRequestLimit));
     }
   }
 

@@ -1,18 +1,11 @@
 #include "pool_simulator/store.h"
 
-#include <numeric>
-
 namespace fenceline::pool_simulator {
 namespace {
 
 constexpr Duration kMinLatency = 10ms;
 constexpr Duration kMaxExtraLatency = 80ms;
 constexpr Duration kStallDuration = 40s;
-/// The seconds of quota in one window: itself, and requests admitted before it.
-constexpr double kQuotaSecondsPerWindow = 1 + 0.2;
-constexpr double kBurstSeconds = 0.4;
-/// Of a server whose lookups may borrow: the cluster's limit, and its burst.
-constexpr double kMaxAllowance = kRequestLimit * (kQuotaSecondsPerWindow + 0.75);
 
 std::string make_content(const std::string& key) { return "content of " + key; }
 
@@ -31,7 +24,12 @@ class StoreClient::Transport final : public HttpTransport {
     Environment& environment = client_.environment_;
     simulator::Scheduler& scheduler = environment.scheduler;
     const Faults faults = environment.faults;
-    client_.count_request();
+    ++client_.request_count_;
+    ++environment.statistics["store_requests"];
+    client_.quota_check_.record_request(request.options.request_class);
+    const bool is_throttled =
+        Clock::now() >= client_.isolation_end_time_ && !environment.store_limit.admit_request();
+    environment.statistics["throttled_requests"] += is_throttled ? 1 : 0;
     const Duration latency = scheduler.draw_chance(faults.store_stall_rate)
                                  ? scheduler.draw_duration(kStallDuration)
                                  : kMinLatency + scheduler.draw_duration(kMaxExtraLatency);
@@ -43,6 +41,8 @@ class StoreClient::Transport final : public HttpTransport {
     co_await sleep_for(latency);
     if (Clock::now() < client_.isolation_end_time_)
       co_return make_error(ErrorCode::kUnavailable, "the store is unreachable");
+    if (is_throttled)
+      co_return HttpResponse{environment.scenario.defect == Defect::kIgnoresThrottling ? 500 : 503};
     if (scheduler.draw_chance(faults.store_error_rate))
       co_return HttpResponse{scheduler.draw_chance(0.5) ? 500 : 503};
     std::string content = make_content(request.url);
@@ -56,6 +56,7 @@ class StoreClient::Transport final : public HttpTransport {
 
 StoreClient::StoreClient(Environment& environment)
     : environment_(environment),
+      quota_check_(environment),
       admission_(kRequestLimit),
       transport_(std::make_unique<Transport>(*this)) {
   if (environment.scenario.defect != Defect::kSkipsAdmission)
@@ -64,38 +65,12 @@ StoreClient::StoreClient(Environment& environment)
 }
 
 void StoreClient::set_quota(const StoreQuota& quota) {
-  advance_window();
-  const double rate =
-      std::reduce(quota.paced_rates.begin(), quota.paced_rates.end(), quota.read_rate);
-  const double equal_rate = quota.request_limit / static_cast<double>(quota.server_count);
-  allowance_ = quota.is_overloaded && !quota.is_primary
-                   ? rate * kQuotaSecondsPerWindow + std::max(rate, equal_rate) * kBurstSeconds
-                   : kMaxAllowance;
-  expiry_time_ = make_deadline(AdmissionController::kGrantLifetime);
-  window_max_allowance_ = std::max(window_max_allowance_, allowance_);
+  quota_check_.record_grant(quota);
+  const Defect defect = environment_.scenario.defect;
   StoreQuota applied_quota = quota;
-  if (environment_.scenario.defect == Defect::kIgnoresOverload) applied_quota.is_overloaded = false;
+  if (defect == Defect::kIgnoresOverload || (defect == Defect::kExemptsPrimary && quota.is_primary))
+    applied_quota.is_overloaded = false;
   admission_.set_quota(applied_quota, Clock::now());
-}
-
-void StoreClient::advance_window() {
-  if (Clock::now() < window_end_time_) return;
-  window_end_time_ = make_deadline(1s);
-  window_request_count_ = 0;
-  previous_max_allowance_ = std::exchange(window_max_allowance_, allowance_);
-}
-
-void StoreClient::count_request() {
-  advance_window();
-  if (Clock::now() >= expiry_time_) window_max_allowance_ = allowance_ = kMaxAllowance;
-  ++request_count_;
-  ++environment_.statistics["store_requests"];
-  const double allowance = std::max(window_max_allowance_, previous_max_allowance_);
-  if (static_cast<double>(++window_request_count_) > allowance + 2) {
-    environment_.report_violation(
-        fmt::format("quota exceeded: request_count={} in 1 s with allowance={:.1f}",
-                    window_request_count_, allowance));
-  }
 }
 
 Task<Result<ObjectContent>> StoreClient::read_object(std::string key, RequestOptions options) {

@@ -2,7 +2,7 @@
 
 #include "common/object_reference.h"
 #include "object_store/admitting_transport.h"
-#include "pool_simulator/environment.h"
+#include "pool_simulator/quota_check.h"
 
 namespace fenceline::pool_simulator {
 
@@ -10,13 +10,13 @@ namespace fenceline::pool_simulator {
 StoredObject make_block(std::uint32_t index);
 
 /// One server's access to a faulty store, through the production retries and admission control.
-/// It reports a violation if more requests reach the store than the server's quota allows.
 class StoreClient final : public ObjectReader {
  public:
   explicit StoreClient(Environment& environment);
 
   void set_quota(const StoreQuota& quota);
   StoreUsage measure_usage() { return admission_.measure_usage(Clock::now()); }
+  QuotaCheck& get_quota_check() { return quota_check_; }
   /// Fails every request for `duration`.
   void isolate_client(Duration duration) { isolation_end_time_ = make_deadline(duration); }
   std::uint64_t get_request_count() const { return request_count_; }
@@ -28,23 +28,12 @@ class StoreClient final : public ObjectReader {
  private:
   class Transport;
 
-  void advance_window();
-  void count_request();
-
   Environment& environment_;
-  /// The requests that the current quota allows in one window.
-  double allowance_ = 0;
-  TimePoint expiry_time_;
+  QuotaCheck quota_check_;
   AdmissionController admission_;
   std::unique_ptr<HttpTransport> transport_;
   TimePoint isolation_end_time_;
   std::uint64_t request_count_ = 0;
-
-  // Requests are counted in windows of one second.
-  TimePoint window_end_time_;
-  std::uint64_t window_request_count_ = 0;
-  double window_max_allowance_ = 0;
-  double previous_max_allowance_ = 0;
 };
 
 }  // namespace fenceline::pool_simulator

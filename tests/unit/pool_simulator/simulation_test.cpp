@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "pool_simulator/quota_check.h"
+#include "pool_simulator/virtual_time.h"
+
 namespace fenceline::pool_simulator {
 namespace {
 
@@ -47,15 +50,46 @@ TEST(pool_simulation, detects_a_store_request_without_a_deadline) {
 }
 
 TEST(pool_simulation, detects_a_server_without_admission_control) {
-  expect_detection(Defect::kSkipsAdmission, {}, "request limit missed");
+  expect_detection(Defect::kSkipsAdmission, {}, "quota exceeded by the cluster");
 }
 
 TEST(pool_simulation, detects_a_server_that_borrows_during_an_overload) {
   expect_detection(Defect::kIgnoresOverload, {}, "quota exceeded");
 }
 
+TEST(pool_simulation, detects_a_primary_that_borrows_during_an_overload) {
+  const Scenario scenario{.defect = Defect::kExemptsPrimary, .extra_overload_duration = 3s};
+  EXPECT_GT(run_simulation(scenario, 1).statistics["requests_beyond_quota"], 0U);
+}
+
+TEST(pool_simulation, detects_scans_that_borrow_with_or_without_a_grant) {
+  for (const bool has_grant : {false, true}) {
+    const Scenario scenario;
+    simulator::Scheduler scheduler(1);
+    Environment environment{scenario, scheduler};
+    run_in_virtual_time(scheduler, [&] {
+      QuotaCheck check(environment);
+      if (has_grant)
+        check.record_grant({.request_limit = kRequestLimit, .server_count = 4, .read_rate = 50});
+      for (int count = 0; count < 120; ++count) check.record_request(RequestClass::kLookup);
+      EXPECT_EQ(environment.violation, std::nullopt);
+      for (int count = 0; count < 120; ++count) check.record_request(RequestClass::kScan);
+    });
+    EXPECT_THAT(environment.violation,
+                testing::Optional(testing::StartsWith("quota exceeded by paced requests")));
+  }
+}
+
+TEST(pool_simulation, detects_an_overload_that_lasts_without_a_primary) {
+  Scenario scenario{.ends_without_primary = true};
+  EXPECT_EQ(run_simulation(scenario, 1).violation, std::nullopt);
+  scenario.defect = Defect::kIgnoresThrottling;
+  EXPECT_THAT(run_simulation(scenario, 1).violation,
+              testing::Optional(testing::StartsWith("request limit exceeded without a primary")));
+}
+
 TEST(pool_simulation, detects_quotas_that_exceed_the_limit) {
-  expect_detection(Defect::kTakesWholeLimit, {}, "request limit missed");
+  expect_detection(Defect::kTakesWholeLimit, {}, "quota exceeded by the cluster");
 }
 
 TEST(pool_simulation, detects_a_membership_that_is_never_updated) {
