@@ -1,11 +1,9 @@
 """New data is in the pool before it is visible, and no replica can delay a change."""
 
-import contextlib
 import hashlib
 import signal
 from pathlib import PurePosixPath
 
-import psycopg
 import pytest
 from support.server import fetch_metrics
 from support.waiting import wait_until
@@ -125,29 +123,29 @@ def test_frozen_provisional_owner_delays_no_change(cluster):
             cluster.send_signal(REPLICAS[2], signal.SIGCONT)
 
 
+@pytest.mark.uninstrumented("a replica that does not answer within 100 ms is bypassed")
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "freeze"])
 def test_lost_replica_causes_no_store_reads_of_exchanged_data(cluster, signal_number):
     make_partition_resident(cluster)
+    # The exchange moves these to the table `staging`, whose owners may load them from the store.
+    replaced_keys = list_data_keys(cluster)
     with cluster.connect() as primary:
         primary.execute("BEGIN")
         load_until_staged(cluster, primary)
         *survivors, lost = sorted(
             REPLICAS, key=lambda name: sum_metric(cluster, "fenceline_staged_bytes", [name])
         )
-        cluster.store.add_fault("disconnect", key=DATA_KEYS, access_key="replica*")
+        denials = {
+            key: cluster.store.add_fault("disconnect", key=key, access_key="replica*")
+            for key in list_data_keys(cluster) - replaced_keys
+        }
         cluster.send_signal(lost, signal_number)
-
-        def are_lookups_answered():
-            # A survivor that stalls is bypassed for a moment.
-            with contextlib.suppress(psycopg.errors.SerializationFailure):
-                check_lookups(cluster, primary, survivors)
-                return True
-
         try:
             primary.execute(f"{EXCHANGE}; COMMIT")
-            wait_until(are_lookups_answered)
+            check_lookups(cluster, primary, survivors)
             wait_until(lambda: sum_metric(cluster, "fenceline_staged_bytes", survivors) == 0)
-            wait_until(are_lookups_answered)
+            check_lookups(cluster, primary, survivors)
+            assert not [key for key in denials if cluster.store.get_fault(denials[key])["injected"]]
         finally:
             if signal_number == signal.SIGSTOP:
                 cluster.send_signal(lost, signal.SIGCONT)
