@@ -104,31 +104,44 @@ def test_catalog_query_on_cold_primary_leaves_quota_to_writes(start_cluster):
 
 
 @pytest.mark.uninstrumented("the lookups must arrive faster than the quota")
-@pytest.mark.xfail(reason="S02: an empty pool refuses lookups", raises=AssertionError, strict=False)
+@pytest.mark.xfail(
+    reason="S02: an empty pool refuses lookups",
+    raises=psycopg.errors.SerializationFailure,
+    strict=True,
+)
 def test_empty_pool_refuses_no_lookup(start_cluster):
     cluster = start_cluster("--store-request-limit=40", replicas=0)
     tables = [f"t{index}" for index in range(200)]
+    earlier_keys = cluster.store.list_keys()
     cluster.connect().execute(
         ";".join(
             f"CREATE TABLE {name} (id integer PRIMARY KEY); INSERT INTO {name} VALUES (1)"
             for name in tables
         )
     )
+    new_keys = cluster.store.list_keys().keys() - earlier_keys
+    (directory,) = {key.rpartition("/")[0] for key in new_keys if key.endswith(".parquet")}
+    # The pool stays empty until the lookups arrive.
+    hold = cluster.store.add_fault(
+        "hold_before", key=f"{directory}/*.parquet", access_key="replica*"
+    )
     cluster.run_command("add-replica")
     dsn = cluster.get_status()["nodes"][-1]["dsn"]
-    refused_tables = []
-
-    def run_lookups(offset):
-        with psycopg.connect(dsn, autocommit=True) as reader:
-            for name in tables[offset::20]:
-                try:
-                    reader.execute(f"SELECT id FROM {name} WHERE id = 1")
-                except psycopg.errors.SerializationFailure:
-                    refused_tables.append(name)
-
-    with ThreadPoolExecutor(20) as executor:
-        list(executor.map(run_lookups, range(20)))
-    assert len(refused_tables) == 0
+    with contextlib.ExitStack() as stack:
+        readers = [stack.enter_context(contextlib.closing(psycopg.connect(dsn))) for _ in tables]
+        # They arrive together, however slowly this process sends them.
+        cluster.send_signal("replica-1", signal.SIGSTOP)
+        try:
+            for reader, name in zip(readers, tables, strict=True):
+                reader.pgconn.send_query(f"SELECT id FROM {name} WHERE id = 1".encode())
+            cluster.store.remove_fault(hold, discard=True)
+        finally:
+            cluster.send_signal("replica-1", signal.SIGCONT)
+        for reader in readers:
+            result = reader.pgconn.get_result()
+            if result.status != psycopg.pq.ExecStatus.TUPLES_OK:
+                raise psycopg.errors.error_from_result(result)
+            assert result.get_value(0, 0) == b"1"
 
 
 def test_join_does_not_repeat_a_read_that_timed_out(start_cluster):

@@ -472,7 +472,9 @@ def test_zero_is_unlimited(start_workload):
 
 @pytest.mark.uninstrumented(reason="reproduces an open bug")
 @pytest.mark.xfail(
-    reason="L87: slots from another endpoint need the store", raises=AssertionError, strict=False
+    reason="L87: slots from another endpoint need the store",
+    raises=psycopg.errors.SerializationFailure,
+    strict=True,
 )
 def test_replica_with_another_endpoint_answers_in_a_store_outage(start_deployment):
     deployment = start_deployment(STALENESS_OPTION, candidates=1, replicas=1)
@@ -486,4 +488,12 @@ def test_replica_with_another_endpoint_answers_in_a_store_outage(start_deploymen
         with deployment.connect() as writer:
             writer.execute("CREATE TABLE unverified (id integer)")
         deployment.emulator.kill()
-        assert_answers_for(connection, 2 * MAX_STALENESS)
+        end_time = time.monotonic() + 2 * MAX_STALENESS
+
+        def is_last_query_answered():
+            """The last query starts after `end_time`, however long this process is suspended."""
+            is_last = time.monotonic() > end_time
+            assert connection.execute("SELECT count(*) FROM secrets").fetchone() == (1,)
+            return is_last
+
+        wait_until(is_last_query_answered)
