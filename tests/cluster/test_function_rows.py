@@ -91,3 +91,33 @@ def test_condition_sees_the_nulls_of_an_outer_join_with_expanded_documents(conne
         LEFT JOIN (notes CROSS JOIN unnest(string_to_array(tags, ',')) e) ON id = n
         WHERE kind IS NULL ORDER BY n"""
     assert connections[0].execute(query).fetchall() == [(2,), (3,)]
+
+
+VALUE_QUERIES = [
+    "SELECT * FROM jsonb_array_elements('[1, 2]')",
+    "SELECT value::text FROM pg_catalog.json_array_elements('[1, 2]')",
+    "SELECT e.value, e, e ->> 0 AS head FROM jsonb_array_elements('[[1], [2]]') AS e",
+    "SELECT jsonb_array_elements_text FROM jsonb_array_elements_text(('[1]'))",
+    "SELECT * FROM json_array_elements_text('[1]') WITH ORDINALITY",
+    "SELECT to_jsonb(e) FROM jsonb_array_elements('[1]') WITH ORDINALITY e",
+    "SELECT to_jsonb(e), e FROM jsonb_array_elements('[1]') e (element)",
+    "SELECT e, count(*) FROM jsonb_array_elements_text('[1, 1]') e GROUP BY e",
+    """SELECT id FROM (SELECT id, body, 'x' AS value FROM notes WHERE kind = 'list') n
+    WHERE EXISTS (SELECT FROM jsonb_array_elements_text(body) WHERE value = '3')""",
+]
+
+
+@pytest.mark.parametrize("query", VALUE_QUERIES)
+def test_column_of_json_elements_is_named_value(connections, query):
+    results = []
+    for connection in connections:
+        with connection.transaction(force_rollback=True):
+            connection.execute(f"CREATE VIEW elements AS {query}")
+            cursors = [connection.execute(query), connection.execute("TABLE elements")]
+            results.append([([c.name for c in r.description], r.fetchall()) for r in cursors])
+    assert results[0] == results[1]
+
+
+def test_json_elements_keep_the_column_name_of_a_dump_of_release_3(connections):
+    query = "SELECT e.e, e.ordinality FROM jsonb_array_elements('[7]') WITH ORDINALITY e"
+    assert connections[0].execute(query).fetchall() == [(7, 1)]

@@ -105,6 +105,23 @@ void remove_column_schemas(TextEditor& editor) {
   }
 }
 
+/// Adds the column alias `value` to the function in FROM at `position`.
+void add_value_alias(TextEditor& editor, std::uint32_t position, std::string_view alias) {
+  TokenCursor cursor = editor.make_cursor(position);
+  skip_dotted_name(cursor);
+  const std::string name = alias.empty() ? decode_identifier(cursor.position[-1]) : "";
+  int depth = 0;
+  do {
+    depth += int{cursor.position->is_symbol("(")} - int{cursor.position->is_symbol(")")};
+    ++cursor.position;
+  } while (depth > 0);
+  cursor.accept("with", "ordinality");
+  if (!alias.empty()) skip_alias(cursor);
+  const Token* const last = cursor.position - 1;
+  editor.replace_tokens(last, cursor.position,
+                        fmt::format("{}{}{}(value)", last->text, name.empty() ? "" : " ", name));
+}
+
 ViewSource make_source(const RecordedNames& names, const RecordedNames::Table& table) {
   const TableDefinition& definition = *table.relation->table->definition;
   ViewSource source{table.relation->table->id, table.alias.empty() ? table.name : table.alias};
@@ -133,6 +150,8 @@ Result<ViewDefinition> make_view(const StatementContext& context, const BoundSta
     skip_dotted_name(cursor);
     editor.replace_tokens(first, cursor.position, columns);
   }
+  for (const auto& [position, alias] : statement.names->value_functions)
+    add_value_alias(editor, position, alias);
   for (const auto& [position, table] : statement.names->tables) {
     TokenCursor cursor = editor.make_cursor(position);
     const Token* const first = cursor.position;

@@ -150,12 +150,19 @@ BoundItem bind_function(const FromItem& item, Scope& scope) {
     const bool is_set = function->kind == BoundKind::kUnnest;
     from.is_lateral |= (is_set ? function->arguments[0] : function)->flags.is_variable;
   }
-  // The only function with a named OUT parameter.
+  // These functions have a named OUT parameter. A stored view that uses the name `value` lists it
+  // as a column alias, so that the views of release 3 keep their meaning.
   if (item.function.text == "pg_partition_ancestors") columns[0].name = "relid";
+  const bool has_value_column = item.function.text.contains("_array_elements");
+  if (has_value_column && item.column_aliases.empty() && binder.open_views.empty()) {
+    columns[0].name = "value";
+    if (binder.names != nullptr) binder.names->value_functions[item.function.position] = item.alias;
+  }
   if (item.has_ordinality)
     columns.push_back({"ordinality", binder.create_constant(kBigintType, Null())});
   BoundItem result = define_item(binder, std::move(from), columns, item, item.function.text);
   result.tables[0]->is_scalar = columns.size() == 1;
+  result.tables[0]->has_value_column = has_value_column;
   return result;
 }
 

@@ -43,6 +43,10 @@ const ScopeColumn* find_column(Scope& scope, const Expression& reference) {
     if (found == nullptr && table->relation && table->relation->catalog_oid != 0 &&
         reference.text == "tableoid")
       found = make_table_oid(scope.binder, *table);
+    if (found == nullptr && table->has_value_column && reference.text == reference.qualifier) {
+      found = table->columns.data();
+      table->is_read = true;
+    }
     if (found == nullptr && !reference.qualifier.empty()) {
       throw_error_at(reference.position, ErrorCode::kUndefinedColumn, "column {}.{} does not exist",
                      reference.qualifier, reference.text);
@@ -135,9 +139,12 @@ Bound Scope::resolve_column(const Expression& reference) {
       return use_column(*scope, *column, reference.position);
   }
   if (!reference.qualifier.empty()) throw_missing_table(reference);
-  for (const Scope* scope = this; scope != nullptr; scope = scope->parent) {
-    if (std::ranges::contains(scope->tables, reference.text, &ScopeTable::name))
-      throw_unsupported("a whole-row reference", reference.position);
+  for (Scope* scope = this; scope != nullptr; scope = scope->parent) {
+    const auto* table = std::ranges::find(scope->tables, reference.text, &ScopeTable::name);
+    if (table == scope->tables.end()) continue;
+    if (!(*table)->is_scalar) throw_unsupported("a whole-row reference", reference.position);
+    (*table)->is_read = true;
+    return use_column(*scope, (*table)->columns[0], reference.position);
   }
   throw_error_at(reference.position, ErrorCode::kUndefinedColumn, "column \"{}\" does not exist",
                  reference.text);

@@ -32,6 +32,9 @@ struct ScopeTable {
   bool is_read = false;
   /// For a function with one column, whose name denotes that value instead of a row.
   bool is_scalar = false;
+  /// For a function whose column PostgreSQL names `value`. `name.name` also denotes that column,
+  /// because the views of release 3, and so their dumps, read it by that name.
+  bool has_value_column = false;
   /// May be null. A whole row has the names of its columns, despite column aliases.
   const Relation* relation = nullptr;
   /// Null unless `schema.name` can refer to this item.

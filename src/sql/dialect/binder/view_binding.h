@@ -41,6 +41,8 @@ struct RecordedNames {
   std::map<std::uint32_t, Table> tables;
   /// The select list that each `*` stands for.
   std::map<std::uint32_t, std::string> stars;
+  /// The alias, which may be empty, of each function in FROM whose column is implicitly `value`.
+  std::map<std::uint32_t, std::string> value_functions;
   std::set<std::pair<SourceId, std::uint32_t>> read_columns;
   /// The tables whose primary key determines a column that GROUP BY does not list.
   std::set<SourceId> grouped_sources;
