@@ -297,6 +297,8 @@ LABEL = "(SELECT prefix || currval('n') FROM settings)"
         f"""INSERT INTO invoices (id) VALUES (1)
         ON CONFLICT (id) DO UPDATE SET number = nextval('n'), label = {LABEL}""",
         f"SELECT nextval('n') || {LABEL}",
+        "UPDATE invoices SET id = nextval('n'), (number, label) = (SELECT currval('n'), 'b')",
+        "WITH w AS (SELECT currval('n') v) SELECT nextval('n'), (SELECT v FROM w)",
     ],
 )
 def test_subquery_that_would_overtake_a_sequence_call_is_refused(connections, statement):
@@ -320,6 +322,18 @@ def test_subquery_that_would_overtake_a_sequence_call_is_refused(connections, st
         SELECT label FROM invoices WHERE id = (SELECT currval('invoices_id_seq'))""",
         "SELECT setval('n', (SELECT currval('n') + 10))",
         "SELECT (SELECT nextval('n')), currval('n')",
+        "UPDATE invoices SET (id, number) = (SELECT 5, currval('n')), label = nextval('n')",
+        "SELECT nextval('n') FROM invoices HAVING count(*) >= (SELECT currval('n'))",
+        "WITH w AS (SELECT nextval('n') v) SELECT (SELECT v FROM w), currval('n')",
+        "WITH w AS (SELECT currval('n') v) SELECT v, nextval('n'), (SELECT v FROM w) FROM w",
+        """WITH w AS (SELECT nextval('n') v FROM invoices)
+        SELECT v, (SELECT currval('n') FROM invoices) FROM w LIMIT 1""",
+        pytest.param(
+            "SELECT CASE id WHEN 1 THEN nextval('n') ELSE (SELECT currval('n')) END FROM invoices",
+            marks=pytest.mark.xfail(
+                reason="J801: an unused subquery runs", raises=AssertionError, strict=True
+            ),
+        ),
     ],
 )
 def test_subquery_reads_a_sequence_in_the_order_of_postgresql(connections, statement):

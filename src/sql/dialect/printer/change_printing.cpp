@@ -116,9 +116,11 @@ class ChangePrinter {
 
   /// Evaluates the subquery of `SET (a, b) = (SELECT ...)` once for each row.
   void print_assigned_subquery(const BoundFrom& item) {
+    const std::size_t first_rank = printer_.sequence_calls.size();
     printer_.is_in_subquery = true;
     const PrintedSource result = make_source(print_query(*item.subquery, printer_), printer_);
     printer_.is_in_subquery = false;
+    defer_sequence_calls(item.source, first_rank, printer_);
     std::vector<std::string> members;
     for (const TypedSql& field : result.columns)
       members.push_back(fmt::format("f{} := {}", members.size(), field.sql));

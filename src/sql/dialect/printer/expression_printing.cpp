@@ -70,18 +70,21 @@ void register_volatile_subquery(const BoundExpression& node, Printer& printer) {
 }
 
 /// The clauses and operands of a statement are printed in the order of their evaluation.
-void rank_sequence_call(const BoundExpression& call, Printer& printer) {
-  const std::int64_t index =
-      call.arguments.empty() ? kLastvalIndex : std::get<std::int64_t>(*call.arguments[1]->value);
-  const std::size_t position = printer.sequence_call_count++;
+void rank_sequence_call(std::int64_t index, bool is_in_subquery, Printer& printer) {
+  const std::size_t position = printer.fixed_call_rank.value_or(printer.sequence_calls.size());
+  printer.sequence_calls.push_back(index);
   SequenceCallRank& rank = printer.sequence_call_order.try_emplace(index, position).first->second;
-  if (printer.is_in_subquery) rank.in_subquery = position;
+  if (is_in_subquery) rank.in_subquery = position;
 }
 
 TypedSql print_function_call(const BoundExpression& call, Printer& printer) {
   TypedSql value = print_call(call, printer);
   const bool is_sequence_call = takes_sequence(call.name) || call.name == "lastval";
-  if (is_sequence_call) rank_sequence_call(call, printer);
+  if (is_sequence_call) {
+    rank_sequence_call(
+        call.arguments.empty() ? kLastvalIndex : std::get<std::int64_t>(*call.arguments[1]->value),
+        printer.is_in_subquery, printer);
+  }
   return (printer.is_correlated && is_volatile_function(call.name)) ||
                  (printer.delays_sequence_calls && is_sequence_call)
              ? make_null_unless({"pg_for_each_outer_row()"}, std::move(value))
@@ -97,6 +100,7 @@ TypedSql print_by_kind(const BoundExpression& node, Printer& printer) {
                               printer.statement.parameter_types[node.index]);
     case kColumn:
     case kGroupKey:
+      rank_deferred_calls(node.source, printer);
       return printer.sources[node.source].columns[node.index];
     case kCast:
       return print_cast(node, printer);
@@ -180,6 +184,22 @@ std::vector<TypedSql> print_expressions(std::span<const Bound> expressions, Prin
   for (const Bound expression : expressions)
     values.push_back(print_expression(expression, printer));
   return values;
+}
+
+void defer_sequence_calls(SourceId source, std::size_t first_rank, Printer& printer) {
+  const auto calls = std::span(printer.sequence_calls).subspan(first_rank);
+  if (!calls.empty()) printer.deferred_calls[source] = {calls.begin(), calls.end()};
+}
+
+void rank_deferred_calls(SourceId source, Printer& printer) {
+  const auto calls = printer.deferred_calls.extract(source);
+  if (!calls) return;
+  for (const std::int64_t index : calls.mapped()) {
+    const bool was_in_subquery = printer.sequence_call_order.at(index).in_subquery.has_value();
+    // Other calls of lastval() share its entry.
+    if (index != kLastvalIndex) printer.sequence_call_order.erase(index);
+    rank_sequence_call(index, was_in_subquery || printer.is_in_subquery, printer);
+  }
 }
 
 std::vector<Bound> find_nodes(std::span<const Bound> expressions, BoundKind kind) {

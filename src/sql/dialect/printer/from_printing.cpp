@@ -248,6 +248,7 @@ PrintedSource print_source(const BoundFrom& item, Printer& printer) {
                                                     : make_source(query, printer);
   }
   if (item.kind == BoundFromKind::kCommonTable) {
+    rank_deferred_calls(item.common_table->id, printer);
     PrintedQuery table = printer.common_tables.at(item.common_table->id);
     // DuckDB computes all rows of a query with several references, even of an unbounded recursion.
     const auto copy = printer.recursive_queries.find(item.common_table->id);

@@ -108,7 +108,12 @@ struct Printer {
   /// Whether the current expression is within a subquery of another expression.
   bool is_in_subquery = false;
   SequenceCallOrder sequence_call_order;
-  std::size_t sequence_call_count = 0;
+  /// The index of each printed sequence call. Its position here is its rank.
+  std::vector<std::int64_t> sequence_calls;
+  /// The rank of all calls while a clause is printed that runs before earlier text.
+  std::optional<std::size_t> fixed_call_rank;
+  /// The calls of each WITH query and assigned subquery that nothing has read yet.
+  std::map<SourceId, std::vector<std::int64_t>> deferred_calls;
   /// The volatile LIMIT and OFFSET expressions that a WITH query has computed.
   std::map<Bound, TypedSql> computed_row_counts;
   /// The size of the SQL of the outermost LIMIT.
@@ -130,6 +135,11 @@ struct Printer {
 TypedSql make_opaque_condition(std::size_t id);
 TypedSql print_expression(Bound expression, Printer& printer);
 std::vector<TypedSql> print_expressions(std::span<const Bound> expressions, Printer& printer);
+/// PostgreSQL runs a WITH query or an assigned subquery when it first reads `source`. The first
+/// function records its calls, which are those from the rank `first_rank` on. The second gives them
+/// the ranks of that read.
+void defer_sequence_calls(SourceId source, std::size_t first_rank, Printer& printer);
+void rank_deferred_calls(SourceId source, Printer& printer);
 /// Returns the distinct outermost nodes of `kind` within `expressions`, outside of subqueries.
 std::vector<Bound> find_nodes(std::span<const Bound> expressions, BoundKind kind);
 /// Returns ` <keyword> <condition>`, or nothing if `condition` is null.

@@ -91,6 +91,13 @@ PrintedQuery print_recursive_union(const BoundCommonTable& table, const std::str
 const BoundCommonTable* find_streamed_table(const BoundQuery& query) {
   if (query.from.size() != 1) return nullptr;
   const BoundCommonTable* table = query.from[0]->common_table;
+  // A volatile subquery would run before an inlined query.
+  const auto has_volatile_subquery = [](Bound value) {
+    return value != nullptr && value->flags.is_volatile && value->flags.has_subquery;
+  };
+  if (has_volatile_subquery(query.where) ||
+      std::ranges::any_of(query.outputs, has_volatile_subquery, &BoundOutput::expression))
+    return nullptr;
   const bool is_streamed =
       std::ranges::contains(query.with, table) && !table->is_recursive &&
       table->reference_count == 1 && table->query->is_volatile &&
@@ -208,9 +215,11 @@ std::string print_with(std::span<const BoundCommonTable* const> tables, std::siz
   std::vector<std::string> definitions;
   for (const BoundCommonTable* table : tables) {
     const std::string name = printer.make_alias();
+    const std::size_t first_rank = printer.sequence_calls.size();
     PrintedQuery query = table->is_recursive
                              ? print_recursive_union(*table, name, printer)
                              : print_query(*table->query, printer, QueryUse::kOrderedRows);
+    defer_sequence_calls(table->id, first_rank, printer);
     // DuckDB stores the rows of a named query in any order, unless it inlines that. An ordered
     // query with one reference is therefore inlined here. So is any of a subquery, because DuckDB
     // misreads a named query of a correlated subquery from a nested one. A volatile query must run

@@ -85,6 +85,8 @@ class SelectPrinter {
   bool has_sorted_rows_ = false;
   bool has_printed_limit_ = false;
   bool has_later_join_ = false;
+  /// The rank of the first sequence call in the select list, which HAVING precedes.
+  std::size_t first_output_rank_ = 0;
 };
 
 void SelectPrinter::add_row_id_column() {
@@ -182,7 +184,9 @@ bool SelectPrinter::needs_row_count(QueryUse use) const {
 }
 
 void SelectPrinter::print_having(QueryUse use) {
+  const auto outer_rank = std::exchange(printer_.fixed_call_rank, first_output_rank_);
   level_.clauses += print_condition("HAVING", query_.having, printer_);
+  printer_.fixed_call_rank = outer_rank;
   // DuckDB's optimizer removes this condition.
   if (needs_row_count(use))
     level_.clauses +=
@@ -459,6 +463,7 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
   level_.clauses += print_condition("WHERE", query_.where, printer_);
   project_grouping_inputs();
   level_.clauses += print_group_by();
+  first_output_rank_ = printer_.fixed_call_rank.value_or(printer_.sequence_calls.size());
   const auto outputs = query_.outputs | std::views::transform(&BoundOutput::expression) |
                        std::ranges::to<std::vector>();
   const std::vector<Bound> window_calls = find_nodes(outputs, BoundKind::kWindowCall);
