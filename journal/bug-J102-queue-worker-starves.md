@@ -12,8 +12,7 @@ long after each timeout, so the statement ends whenever the other transactions h
 
 **Rejected.** Doubling the former timeout would have stalled all writers for ever longer beside one unrelated open transaction.
 
-**Cost.** One more look at the lock table for each partition that a transaction writes. New writers wait for a run, also with `SKIP LOCKED`. A third
-transaction that closes a cycle through the exclusion within its timeout gets 40P01.
+**Cost.** One more look at the lock table for each partition that a transaction writes. New writers wait for a run, also with `SKIP LOCKED`. The first form of this fix caused J601, J602 and J603.
 
 **Test.** `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts`,
 `test_long_wait_of_a_statement_with_many_restarts_admits_other_writers`

@@ -5,7 +5,7 @@ Found by a model-run test. `NOWAIT` failed on a free row too, and transfers betw
 **Cause.** The statement excluded writers through the partition's own lock, which the others took for a busy row. It also held one partition while it
 awaited the writers of the next.
 
-**Fix.** That of [J102](bug-J102-queue-worker-starves.md). `SKIP LOCKED` awaits the exclusion, `NOWAIT` ignores it, and a writer that would deadlock
+**Fix.** That of [J102](bug-J102-queue-worker-starves.md). `SKIP LOCKED` and `NOWAIT` await the exclusion, and a writer that would deadlock
 there passes.
 
 **Test.** `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts`

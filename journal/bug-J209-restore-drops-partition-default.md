@@ -8,7 +8,7 @@ hidden in a restore.
 **Fix.** That exception needs an owner with the parent's columns, as only then a dump postpones the default. The loss of an expression, or of a
 `CHECK` on the partition column, is a warning, which a restore shows.
 
-**Open.** A partition's default that differs from the parent's, but uses the parent's own sequence, is still replaced, with that warning. `ATTACH`
+**Open.** A partition's default that differs from the parent's, but uses a sequence of a table with the parent's columns, is still replaced, with that warning. `ATTACH`
 cannot know which default follows. Letting the parent adopt the default was rejected: outside a restore, it would change the other partitions.
 
 **Test.** `tests/cluster/test_dumped_defaults.py::test_restore_refuses_a_default_from_the_sequence_of_another_table`

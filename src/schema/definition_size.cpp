@@ -3,6 +3,8 @@
 namespace fenceline {
 namespace {
 
+constexpr std::size_t kMinLargeTypeSize = 128 << 10;
+
 /// Each `add` function counts what its argument holds outside its own `sizeof`.
 struct SizeCounter {
   template <typename... Members>
@@ -22,9 +24,10 @@ struct SizeCounter {
     if (value) add(*value);
   }
   void add(const UserType* type) {
-    if (type == nullptr || !counts_user_types) return;
-    size += sizeof(*type);
-    add_all(type->labels, type->base, type->checks);
+    if (type == nullptr) return;
+    SizeCounter counter{.size = sizeof(*type)};
+    counter.add_all(type->labels, type->base, type->checks);
+    if (counter.size >= min_type_size) size += counter.size;
   }
   void add(const ColumnDefinition& column) {
     add_all(column.name, column.default_expression, column.not_null_name, column.comment,
@@ -56,22 +59,24 @@ struct SizeCounter {
     return sizeof(table) + size;
   }
 
-  bool counts_user_types = false;
+  /// Smaller user types do not count.
+  std::size_t min_type_size = 0;
   std::size_t size = 0;
 };
 
 }  // namespace
 
 std::size_t get_memory_size(const TableDefinition& definition) {
-  return SizeCounter{.counts_user_types = false}.count_definition(definition);
+  return SizeCounter{.min_type_size = definition.user_type ? 0 : kMinLargeTypeSize}
+      .count_definition(definition);
 }
 
 std::size_t get_expanded_size(const TableDefinition& definition) {
-  return SizeCounter{.counts_user_types = true}.count_definition(definition);
+  return SizeCounter().count_definition(definition);
 }
 
 std::size_t get_expanded_size(const UserType& type) {
-  SizeCounter counter{.counts_user_types = true};
+  SizeCounter counter;
   counter.add(&type);
   return counter.size;
 }

@@ -32,7 +32,8 @@ Task<Status> LockSet::acquire_lock_within(LockTarget target, LockMode mode, Dura
 
 void LockSet::add_lock(LockTarget target, LockMode mode) {
   const bool is_row_lock = target.kind == LockKind::kPartition || target.kind == LockKind::kKey ||
-                           target.kind == LockKind::kRowChange;
+                           target.kind == LockKind::kRowChange ||
+                           target.kind == LockKind::kExclusion;
   const auto lock = modes_.try_emplace(std::move(target)).first;
   lock->second |= make_mode_set(mode);
   if (is_row_lock) row_locks_.emplace_back(lock, mode);

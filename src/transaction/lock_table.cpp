@@ -43,13 +43,14 @@ LockTable::Waiter LockTable::make_waiter(LockOwner owner, const LockTarget& targ
   const bool is_holder = std::ranges::any_of(lock.holders, [&](const Holder& holder) {
     return holder.owner.get_session() == owner.get_session();
   });
-  return {owner, mode, lock, is_holder, lock.waiters.end()};
+  return {owner, mode, lock, is_holder, target.kind == LockKind::kExclusion, lock.waiters.end()};
 }
 
 bool LockTable::visit_blockers(const Waiter& waiter, auto visit) {
+  if (waiter.is_optional && waiter.skips_queue) return true;
   for (const auto& [owner, modes] : waiter.lock.holders) {
     if (conflicts_with(waiter.mode, modes) && owner.get_session() != waiter.owner.get_session() &&
-        !has_ended(owner) && !visit(owner, true)) {
+        !has_ended(owner) && !visit(owner, !waiter.is_optional)) {
       return false;
     }
   }
@@ -189,7 +190,7 @@ Task<Status> LockTable::acquire_lock(LockOwner owner, const LockTarget& target, 
   } else {
     status = make_deadlock_error();
   }
-  const Deadline deadline = limits.make_lock_deadline();
+  const Deadline deadline = waiter.is_optional ? kNoDeadline : limits.make_lock_deadline();
   while (status) {
     guard.unlock();
     co_await waiter.granted.wait(std::min(deadline, get_next_check_time(limits.interruption)));
@@ -247,7 +248,9 @@ std::vector<LockRequest> LockTable::list_requests() const {
   std::vector<LockRequest> requests;
   for (const auto& [target, lock] : locks_) {
     for (const auto& [owner, modes] : lock.holders) {
-      if (target.kind == LockKind::kRowChange || has_ended(owner)) continue;
+      const bool is_internal =
+          target.kind == LockKind::kRowChange || target.kind == LockKind::kExclusion;
+      if (is_internal || has_ended(owner)) continue;
       for (std::uint8_t mode = 0; LockMode{mode} <= LockMode::kAccessExclusive; ++mode) {
         if ((modes & make_mode_set(LockMode{mode})) != 0)
           requests.push_back({target, LockMode{mode}, owner});

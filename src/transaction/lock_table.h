@@ -29,6 +29,9 @@ enum class LockKind : std::uint8_t {
   /// Has the name and the element of a kKey. A transaction that has changed that row holds it in
   /// kRowExclusive mode, so that others can await the change without awaiting FOR UPDATE.
   kRowChange,
+  /// Has the name and the element of a kPartition; see `RowLocker::exclude_writers`. It protects no
+  /// data, so a request ignores the lock timeout, and is granted in place of a deadlock.
+  kExclusion,
   /// These are shared to make a table depend on the object, and exclusive to drop it.
   kSchema,
   kUser,
@@ -125,7 +128,7 @@ class LockTable {
   /// `owner` holds `target` in each of `modes`.
   void release_lock(LockOwner owner, const LockTarget& target, LockModeSet modes);
 
-  /// Omits the granted locks of `LockKind::kRowChange`.
+  /// Omits the granted locks of `LockKind::kRowChange` and `LockKind::kExclusion`.
   std::vector<LockRequest> list_requests() const;
   /// The owners for which the session `process_id` waits.
   std::vector<LockOwner> list_blockers(std::int32_t process_id) const;
@@ -143,6 +146,8 @@ class LockTable {
     LockMode mode;
     Lock& lock;
     bool skips_queue = false;
+    /// For kExclusion: holders count as earlier requests.
+    bool is_optional = false;
     /// In `lock.waiters`, or at their end until it waits.
     std::list<Waiter*>::iterator position;
     TimePoint start_time;

@@ -40,7 +40,7 @@ LockTarget make_partition_change_target(const OpenTable& table, std::size_t inde
 
 /// Each transaction awaits this lock before it first writes in `partition`.
 LockTarget make_exclusion_target(const LockTarget& partition) {
-  return {LockKind::kRowChange, partition.name, "exclusion " + partition.element};
+  return {LockKind::kExclusion, partition.name, partition.element};
 }
 
 /// The write that is recorded for an UPDATE of a key. No row has the empty key.
@@ -119,8 +119,6 @@ Task<Status> RowLocker::exclude_writers() {
       status = co_await locks_.acquire_lock(exclusion, kExclusionMode);
     }
     statement_.inherited_lock_count = locks_.get_row_lock_count();
-    // After a deadlock, the run takes place without the exclusion.
-    if (!status && status.error().code == ErrorCode::kDeadlockDetected) break;
     CO_RETURN_IF_ERROR(status);
   }
   co_return Status();
@@ -140,10 +138,7 @@ Task<Status> RowLocker::wait_for_admission(const LockUse& lock) {
     co_return Status();
   LockUse admission{make_exclusion_target(lock.target), LockMode::kRowExclusive};
   if (locks_.holds_lock(admission.target, kExclusionMode)) co_return Status();
-  const Status status = co_await wait_for_holders(std::move(admission));
-  // The excluding statement waits for this transaction, which may therefore pass.
-  if (!status && status.error().code == ErrorCode::kDeadlockDetected) co_return Status();
-  co_return status;
+  co_return co_await wait_for_holders(std::move(admission));
 }
 
 Task<Result<bool>> RowLocker::acquire_lock_during_exclusion(const LockUse& lock) {
@@ -194,7 +189,7 @@ std::vector<LockUse> RowLocker::select_new_locks(std::span<const LockUse> locks)
 }
 
 Task<Status> RowLocker::acquire_lock(const LockUse& lock, LockWaitPolicy policy) {
-  if (policy != LockWaitPolicy::kFail) CO_RETURN_IF_ERROR(co_await wait_for_admission(lock));
+  CO_RETURN_IF_ERROR(co_await wait_for_admission(lock));
   if (statement_.inherited_lock_count > statement_.initial_lock_count) {
     statement_.requested_locks.emplace(lock.target, lock.mode);
     const Status status =

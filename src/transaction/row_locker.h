@@ -50,7 +50,7 @@ class RowLocker {
   /// Follows `take_restart`, before the run takes its snapshot. Inherited locks do not protect the
   /// rows that are new to a run. So after several restarts, this makes the transactions wait that
   /// begin to write in the contended partitions. It does not await the open writers: each of them
-  /// can cause only one more restart. Errors: kQueryCanceled; kLockNotAvailable.
+  /// can cause only one more restart. Errors: kQueryCanceled.
   Task<Status> exclude_writers();
   /// Ends that exclusion, once a run has locked its rows.
   void admit_writers();

@@ -49,8 +49,14 @@ def test_restore_refuses_a_default_from_the_sequence_of_another_table(cluster, p
 OTHER_PREFIX = PARTITION.format("(number DEFAULT 'B-' || nextval('numbers'))")
 
 
-def test_restore_reports_a_replaced_default(cluster, postgres):
-    result = restore_schema(cluster, postgres, f"{PREFIXED_NUMBER}; {OTHER_PREFIX}")
+OTHER_COLUMN = f"""CREATE TABLE invoices (number int, month int) PARTITION BY LIST (month);
+    CREATE SEQUENCE numbers OWNED BY invoices.month;
+    {PARTITION.format("(number DEFAULT nextval('numbers'))")}"""
+
+
+@pytest.mark.parametrize("schema", [f"{PREFIXED_NUMBER}; {OTHER_PREFIX}", OTHER_COLUMN])
+def test_restore_reports_a_replaced_default(cluster, postgres, schema):
+    result = restore_schema(cluster, postgres, schema)
     assert "no longer has the default" in result.stderr
 
 

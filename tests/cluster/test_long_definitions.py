@@ -68,3 +68,28 @@ def test_uncommitted_bounds_count_towards_the_budget(start_cluster, ending):
         with connection.transaction(force_rollback=True):
             for index in range(17):
                 connection.execute(f"{creation}; DROP TABLE t{{0}}".format(index))
+
+
+@pytest.mark.uninstrumented("creates 64 MiB of definitions")
+def test_uncommitted_domains_count_towards_the_budget(start_cluster):
+    checks = " ".join(f"CHECK (VALUE <> '{index}{'x' * 60000}')" for index in range(10))
+    with start_cluster("--query-memory=64MiB", replicas=0).connect() as connection:
+        with expect_error("53200"), connection.transaction():
+            for index in range(112):
+                connection.execute(f"CREATE DOMAIN wide_{index} AS text {checks}")
+        assert index > 10
+
+
+@pytest.mark.uninstrumented("creates 100 MiB of bounds")
+def test_versions_that_a_transaction_keeps_count_towards_the_budget(start_cluster):
+    values = ", ".join(f"repeat('a', 8000) || {index}" for index in range(500))
+    with start_cluster("--query-memory=64MiB", replicas=0).connect() as connection:
+        for index in range(26):
+            connection.execute(
+                f"""CREATE TABLE t{index} (code text) PARTITION BY LIST (code);
+                ALTER TABLE t{index} ADD PARTITION codes FOR VALUES IN ('b', {values})"""
+            )
+        with expect_error("53200"), connection.transaction():
+            for index in range(26):
+                connection.execute(f"INSERT INTO t{index} VALUES ('b')")
+        assert index > 8

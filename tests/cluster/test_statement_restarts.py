@@ -299,7 +299,8 @@ def test_statement_ends_although_each_run_finds_another_changed_row(sessions, sq
     assert (run_count, deletions[0].result().rowcount) == (4, 1)
 
 
-def test_new_worker_does_not_overtake_a_statement_with_many_restarts(sessions):
+@pytest.mark.parametrize("wait_clause", ["SKIP LOCKED", "NOWAIT"])
+def test_new_worker_does_not_overtake_a_statement_with_many_restarts(sessions, wait_clause):
     sessions.monitor.execute("INSERT INTO t SELECT g, 1 FROM generate_series(4, 100) g")
     open_worker, new_worker = sessions.connect(), sessions.connect()
     open_worker.execute("BEGIN; DELETE FROM t WHERE id = 4")
@@ -310,7 +311,8 @@ def test_new_worker_does_not_overtake_a_statement_with_many_restarts(sessions):
             sessions.monitor.execute(f"DELETE FROM t WHERE id = {number}")
             return
         open_worker.execute("DELETE FROM t WHERE id = 100; COMMIT")
-        sql = "SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+        sql = f"SELECT id FROM t WHERE id > 5 ORDER BY id LIMIT 1 FOR UPDATE {wait_clause}"
+        new_worker.execute("SET lock_timeout = '1ms'")
         selections.append(sessions.start_blocked_statement(new_worker, sql))
 
     _, future = count_runs(sessions, f"BEGIN; {FIRST_JOB}", take_job)
@@ -335,6 +337,26 @@ def test_long_wait_of_a_statement_with_many_restarts_admits_other_writers(sessio
     assert not future.done()
     holder.execute("ROLLBACK")
     assert future.result().fetchall() == [(4,)]
+
+
+def test_delay_of_a_new_writer_causes_no_deadlock(sessions):
+    sessions.monitor.execute("INSERT INTO t SELECT g, 1 FROM generate_series(4, 100) g")
+    holder, producer, worker = sessions.connect(), sessions.connect(), sessions.connect()
+    holder.execute("SELECT pg_advisory_lock(g) FROM generate_series(1, 4) g")
+    producer.execute("BEGIN; UPDATE rates SET rate = 20")
+    sql = FIRST_JOB.format(wait="pg_advisory_lock(nextval('s'))")
+    selection = sessions.executor.submit(worker.execute, sql)
+    for number in range(1, 5):
+        is_waiting = f"SELECT count(*) FROM pg_locks WHERE objid = {number} AND NOT granted"
+        wait_until(lambda query=is_waiting: fetch_value(holder, query))
+        if number < 4:
+            holder.execute(f"DELETE FROM t WHERE id = {number}")
+            holder.execute(f"SELECT pg_advisory_unlock({number})")
+    insertion = sessions.start_blocked_statement(producer, "INSERT INTO t VALUES (101, 1); COMMIT")
+    # This awaits `producer`, which awaits `worker`, which awaits `holder`.
+    assert holder.execute("UPDATE rates SET rate = rate + 1 RETURNING rate").fetchall() == [(21,)]
+    holder.execute("SELECT pg_advisory_unlock(4)")
+    assert (insertion.result().rowcount, selection.result().fetchall()) == (1, [(4,)])
 
 
 def insert_many_keys(connection, table, number):

@@ -102,7 +102,7 @@ Task<Status> check_lost_defaults(Environment& environment, const TableEditor& pa
     if (is_same) continue;
     bool uses_owned_sequence = false;
     bool is_serial = false;
-    bool is_plain_call = false;
+    bool is_parent_serial = false;
     for (const std::string& name : list_sequence_names(column.default_expression)) {
       CO_ASSIGN_OR_RETURN(const AccessedSequence sequence,
                           co_await resolve_sequence(environment.context, name));
@@ -110,8 +110,10 @@ Task<Status> check_lost_defaults(Environment& environment, const TableEditor& pa
       CO_ASSIGN_OR_RETURN(const bool is_related,
                           co_await has_same_columns(environment.context, owner, parent));
       uses_owned_sequence |= owner != TableId() && is_related;
-      is_plain_call |= column.default_expression == make_nextval_call(name);
-      is_serial |= owner == table.get_id() && is_plain_call;
+      if (column.default_expression != make_nextval_call(name)) continue;
+      is_serial = owner == table.get_id();
+      is_parent_serial =
+          owner == parent_editor.get_id() && sequence.definition.owning_column == parent_column.id;
     }
     // If the parent or a partition owns the sequence, pg_dump gives the parent its default only
     // after ATTACH.
@@ -124,7 +126,8 @@ Task<Status> check_lost_defaults(Environment& environment, const TableEditor& pa
                            column.name);
     }
     environment.notices.push_back(
-        {.severity = is_plain_call ? NoticeSeverity::kNotice : NoticeSeverity::kWarning,
+        {.severity =
+             is_serial || is_parent_serial ? NoticeSeverity::kNotice : NoticeSeverity::kWarning,
          .message = fmt::format("column \"{}\" of the partition no longer has the default {}",
                                 column.name, column.default_expression)});
   }

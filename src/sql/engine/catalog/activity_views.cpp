@@ -22,6 +22,7 @@ std::string get_lock_type(LockKind kind) {
     case LockKind::kRelation:
       return "relation";
     case LockKind::kPartition:
+    case LockKind::kExclusion:
       return "partition";
     case LockKind::kKey:
     case LockKind::kRowChange:
