@@ -113,7 +113,7 @@ Task<Result<bool>> HistoryKeeper::add_orphans(PurgePlan& plan, TransactionId end
   GarbageQueue queue;
   if (options_.fetch_garbage_queue) queue = co_await options_.fetch_garbage_queue();
   CO_ASSIGN_OR_RETURN(const auto orphans, co_await find_orphaned_objects(
-                                              reader, queue, writer_, end,
+                                              reader, queue, plan.damaged_objects, writer_, end,
                                               kMaxPurgedObjectCount - plan.step.garbage.size()));
   plan.report.keeps_orphans = !orphans;
   if (orphans) std::ranges::copy(orphans->objects, std::back_inserter(plan.step.garbage));
@@ -134,7 +134,7 @@ Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) 
   bool has_all_orphans = false;
   if (may_have_orphans) {
     CO_ASSIGN_OR_RETURN(has_all_orphans, co_await add_orphans(plan, state->first_open_transaction));
-  } else if (plan.has_damaged_garbage) {
+  } else if (!plan.damaged_objects.empty()) {
     HistoryStep step(*catalog_.get_history());
     step.update.mutable_index()->set_has_orphans(true);
     CO_RETURN_IF_ERROR(co_await commit_step(std::move(step), nullptr));

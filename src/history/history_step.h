@@ -56,8 +56,8 @@ struct PurgePlan {
   /// The tables whose merged index segments may have the keys of purged rows. If there is one,
   /// `step` is unusable: drop those segments, and plan again with these as `cleared_tables`.
   std::vector<TableEntry> merged_tables;
-  /// The garbage lacks the children of a damaged object, which only a search for orphans finds.
-  bool has_damaged_garbage = false;
+  /// The garbage has these without their children, which only a search for orphans finds.
+  std::vector<Garbage> damaged_objects;
 };
 /// Ends the former versions of the named tables of `find_purge_scope`. So end those of each table
 /// that has held their rows or referenced one of their objects, or whose merged segments may have

@@ -83,7 +83,7 @@ Task<Result<std::vector<Garbage>>> ObjectMarks::select_tree(ObjectReference root
       !is_accepted_loss(root.id, children.error())) {
     if (!accepts_damaged_garbage_ || !is_object_damage(children.error()))
       co_return std::unexpected(children.error());
-    has_damaged_garbage_ = true;
+    damaged_garbage_.push_back({root});
   }
   std::vector<Garbage> subtrees;
   if (children) {

@@ -23,8 +23,8 @@ class ObjectMarks {
 
   /// From now on, a damaged object that `select_garbage` reaches has no children.
   void accept_damaged_garbage() { accepts_damaged_garbage_ = true; }
-  /// Whether that has happened, so that those children can become orphans.
-  bool has_damaged_garbage() const { return has_damaged_garbage_; }
+  /// Those objects, as single garbage. Their children can become orphans.
+  const std::vector<Garbage>& get_damaged_garbage() const { return damaged_garbage_; }
 
   /// Marks everything that `roots` reference. Reads each metadata object once, and no block.
   Task<Status> mark_trees(std::vector<TableObject> roots);
@@ -75,7 +75,7 @@ class ObjectMarks {
   std::map<ObjectId, TableObject> retained_roots_;
   bool keeps_large_trees_ = true;
   bool accepts_damaged_garbage_ = false;
-  bool has_damaged_garbage_ = false;
+  std::vector<Garbage> damaged_garbage_;
 };
 
 /// Like `read_child_objects`.

@@ -11,7 +11,9 @@ namespace {
 constexpr Duration kPageTimeout = std::chrono::minutes(1);
 
 /// Returns `Orphans::has_future_orphans`.
-Task<Result<bool>> mark_retained_objects(const HistoryReader& reader, ObjectMarks& marks) {
+Task<Result<bool>> mark_retained_objects(const HistoryReader& reader,
+                                         const std::vector<Garbage>& damaged_objects,
+                                         ObjectMarks& marks) {
   const HistoryState& state = reader.get_state();
   std::vector<TableObject> roots;
   // A release needs these to reach their older children. Some can be collected already.
@@ -49,6 +51,8 @@ Task<Result<bool>> mark_retained_objects(const HistoryReader& reader, ObjectMark
   marks.accept_damaged_garbage();
   ObjectMarks linked_marks = marks;
   CO_RETURN_IF_ERROR(co_await marks.mark_trees(std::move(roots)));
+  CO_RETURN_IF_ERROR(co_await marks.select_garbage(damaged_objects));
+  CO_RETURN_IF_ERROR(co_await linked_marks.select_garbage(damaged_objects));
   CO_RETURN_IF_ERROR(co_await marks.select_garbage(std::move(unlinked_trees)));
   for (const proto::HistoryPurge& purge : state.index->purges())
     std::ranges::copy(decode_garbage(purge.unlinked_objects()),
@@ -62,6 +66,8 @@ Task<Result<bool>> mark_retained_objects(const HistoryReader& reader, ObjectMark
   CO_RETURN_IF_ERROR(co_await linked_marks.select_garbage(std::move(released_objects)));
   CO_ASSIGN_OR_RETURN(const std::vector<Garbage> remaining,
                       co_await linked_marks.list_garbage(std::move(former_versions)));
+  if (!marks.get_damaged_garbage().empty() || !linked_marks.get_damaged_garbage().empty())
+    co_return true;
   co_return std::ranges::any_of(remaining, [&](const Garbage& garbage) {
     return !single_objects.contains(garbage.object.id);
   });
@@ -71,10 +77,12 @@ Task<Result<bool>> mark_retained_objects(const HistoryReader& reader, ObjectMark
 
 Task<Result<std::optional<Orphans>>> find_orphaned_objects(const HistoryReader& reader,
                                                            const GarbageQueue& queue,
+                                                           std::vector<Garbage> damaged_objects,
                                                            ObjectWriter& lister, TransactionId end,
                                                            std::size_t max_count) {
   ObjectMarks marks(reader.get_loader());
-  const Result<bool> has_future_orphans = co_await mark_retained_objects(reader, marks);
+  const Result<bool> has_future_orphans =
+      co_await mark_retained_objects(reader, damaged_objects, marks);
   if (!has_future_orphans && is_object_damage(has_future_orphans.error())) co_return std::nullopt;
   CO_RETURN_IF_ERROR(has_future_orphans);
   std::vector<Garbage> queued_objects;

@@ -16,11 +16,13 @@ struct Orphans {
 
 /// Lists the bucket, and returns the objects of the transactions before `end` that no table, no
 /// unreleased history and no entry of `queue` references. The snapshot of `reader` must have each
-/// commit of those transactions. Reads all metadata.
+/// commit of those transactions. Reads all metadata. `damaged_objects` are garbage that the caller
+/// deletes without its children, so they reference nothing, even if another read succeeds.
 ///
 /// Returns nothing if a damaged object hides references, or if there are over `max_count`.
 Task<Result<std::optional<Orphans>>> find_orphaned_objects(const HistoryReader& reader,
                                                            const GarbageQueue& queue,
+                                                           std::vector<Garbage> damaged_objects,
                                                            ObjectWriter& lister, TransactionId end,
                                                            std::size_t max_count);
 

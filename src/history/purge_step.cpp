@@ -74,7 +74,9 @@ class PurgePlanner {
       if (!plan.merged_tables.empty()) co_return plan;
     }
     CO_ASSIGN_OR_RETURN(plan.step.garbage, co_await select_garbage());
-    plan.has_damaged_garbage = retained_objects_.has_damaged_garbage();
+    plan.damaged_objects = damaged_roots_;
+    std::ranges::copy(retained_objects_.get_damaged_garbage(),
+                      std::back_inserter(plan.damaged_objects));
     if (plan.step.garbage.size() > kMaxPurgedObjectCount) co_return make_size_error();
     plan.step.update.set_max_restore_lsn(snapshot_.get_lsn().value);
     proto::HistoryIndex& index = *plan.step.update.mutable_index();
@@ -220,8 +222,6 @@ class PurgePlanner {
   /// The transaction of an unused tree can also have changed a table that is not marked.
   Task<Result<bool>> has_only_purged_children(ObjectReference root) const {
     const auto children = co_await load_child_objects(reader_.get_loader(), root);
-    // Nothing can reach the children of a damaged object any more.
-    if (!children && children.error().code == ErrorCode::kCorruptData) co_return true;
     if (!children && children.error().code != ErrorCode::kNotFound)
       co_return std::unexpected(children.error());
     co_return children.has_value() &&
@@ -243,8 +243,14 @@ class PurgePlanner {
       for (const auto& [lsn, version] : table.former_versions | std::views::reverse)
         (lsn > purge_lsn ? candidates : older_candidates).push_back({version, true});
       for (const ObjectReference& root : table.unused_trees) {
-        CO_ASSIGN_OR_RETURN(const bool is_purged, co_await has_only_purged_children(root));
-        if (is_purged) older_candidates.push_back({root, true});
+        const Result<bool> is_purged = co_await has_only_purged_children(root);
+        if (!is_purged && is_purged.error().code == ErrorCode::kCorruptData) {
+          // Never as a tree: another read can succeed, and yield the objects of an unmarked table.
+          older_candidates.push_back(damaged_roots_.emplace_back(root));
+          continue;
+        }
+        CO_RETURN_IF_ERROR(is_purged);
+        if (*is_purged) older_candidates.push_back({root, true});
       }
     }
     CO_ASSIGN_OR_RETURN(auto garbage, co_await retained_objects_.select_garbage(candidates));
@@ -287,6 +293,7 @@ class PurgePlanner {
   const bool has_transfers_;
   const std::set<TableId> cleared_tables_;
   PurgeScope scope_;
+  std::vector<Garbage> damaged_roots_;
   std::map<TableId, ConnectedTable> tables_;
   /// The objects of the purged tables, those of their current versions too.
   ObjectMarks purged_objects_{reader_.get_loader()};

@@ -83,3 +83,49 @@ def test_purge_erases_the_blocks_of_a_manifest_that_the_collector_has_missed(
         purge_after_damage(writer, "customers")
     wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
     wait_until(lambda: not find_stored_secrets(store), timeout_s=5)
+
+
+def list_sorted_manifests(store):
+    return sorted(key for key in store.list_keys("objects/") if key.endswith(".manifest"))
+
+
+@pytest.mark.emulator
+@pytest.mark.parametrize("corruption_count", [1, 2, 3])
+def test_corrupt_read_deletes_no_block_of_another_table(start_cluster, corruption_count):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    store = Backup(cluster, "database")
+    with cluster.connect() as writer:
+        writer.execute(f"{CREATE_TABLES}; {LOAD.format('kept')}")
+        (lsn,) = writer.execute("SELECT fenceline_commit_lsn()").fetchone()
+        writer.execute(
+            """INSERT INTO other VALUES (1);
+            INSERT INTO customers SELECT generate_series(20001, 25000);
+            TRUNCATE customers"""
+        )
+        unused_key = list_sorted_manifests(store)[1]
+        writer.execute(f"RESTORE TABLE customers FOR SYSTEM_VERSION AS OF {lsn}")
+        fault = cluster.store.add_fault(
+            "corrupt_body", method="GET", key=f"{store.prefix}/{unused_key}", count=corruption_count
+        )
+        writer.execute("ALTER TABLE other PURGE HISTORY")
+        assert cluster.store.get_fault(fault)["matched"] > 0
+        cluster.store.remove_fault(fault)
+    wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
+    result = cluster.run_offline_command("verify")
+    assert result.returncode == 0, result.stdout
+
+
+@pytest.mark.emulator
+@pytest.mark.parametrize("corruption_count", [2, 3, 4])
+def test_corrupt_reads_leave_no_erased_value(start_cluster, corruption_count):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    store = Backup(cluster, "database")
+    with cluster.connect() as writer:
+        writer.execute(CREATE_TABLES)
+        writer.execute(
+            f"{LOAD.format(SECRET)}; TRUNCATE customers; INSERT INTO customers VALUES (1)"
+        )
+        key = f"{store.prefix}/{wait_until(lambda: list_sorted_manifests(store))[0]}"
+        cluster.store.add_fault("corrupt_body", method="GET", key=key, count=corruption_count)
+        writer.execute("ALTER TABLE customers PURGE HISTORY")
+    wait_until(lambda: not find_stored_secrets(store))

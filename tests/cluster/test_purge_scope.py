@@ -468,3 +468,14 @@ def test_purge_names_the_dropped_table_of_a_partition(writer, drop, partition_co
     writer.execute("ALTER TABLE IF EXISTS customers PURGE HISTORY")
     expect_purged(writer, "customers", lsn)
     writer.execute("ALTER TABLE IF EXISTS customers_1 PURGE HISTORY")
+
+
+@pytest.mark.xfail(reason="J709: a table of the name hides the dropped partition", strict=True)
+def test_purge_of_a_dropped_partition_is_refused_although_a_table_had_its_name(writer):
+    writer.execute(f"{CREATE_TABLES} {DETACH.format(1)}")
+    writer.execute("DROP TABLE customers_1")
+    writer.execute("CREATE TABLE customers_1 PARTITION OF customers FOR VALUES IN (1)")
+    writer.execute("INSERT INTO customers VALUES (1, 1)")
+    writer.execute("DROP TABLE customers_1")
+    with expect_error("42809"):
+        writer.execute("ALTER TABLE customers_1 PURGE HISTORY")
