@@ -12,6 +12,8 @@ namespace {
 
 /// Keeps a statement below the protocol's limit of 65,535 parameters.
 constexpr std::size_t kMaxStatementEntryCount = 10'000;
+/// Bounds the statement in an error. The next import prints that of the remaining objects.
+constexpr std::size_t kMaxPrintedRangeCount = 50;
 /// Precedes the time of a batch's entries, in microseconds, at the end of its application_name.
 constexpr std::string_view kBatchLabel = " batch ";
 
@@ -234,18 +236,22 @@ Result<std::vector<ImportLedger::ForeignEntry>> ImportLedger::fetch_foreign_entr
       const std::string sql = fmt::format(
           "SELECT url, {}, imported_at, {} FROM {} WHERE url BETWEEN $1 AND $2 AND {} AND "
           "imported_at < 'infinity' AND imported_at > coalesce((SELECT imported_at FROM {} WHERE "
-          "{} AND url = ''), '-infinity')",
+          "{} AND url = ''), '-infinity') ORDER BY url",
           column, format_microseconds("imported_at"), ledger_name,
           make_foreign_condition(ledger_name, is_archived), quoted_name_, own_condition_);
       ASSIGN_OR_RETURN(const auto rows,
                        client.fetch_rows(sql, {prefix + *urls.begin(), prefix + *urls.rbegin()}));
+      std::size_t range_index = 0;
       for (const std::vector<std::string>& row : rows) {
         std::string url = row.at(0).substr(prefix.size());
-        if (!urls.contains(url)) continue;
+        if (!urls.contains(url)) {
+          ++range_index;
+          continue;
+        }
         entries.emplace_back(
             std::move(url),
             fmt::format("{} = {}", column, is_archived ? quote_literal(row[1]) : row[1]), row[2],
-            std::stoll(row[3]), ledger_name, is_archived);
+            std::stoll(row[3]), ledger_name, is_archived, range_index);
       }
     }
   }
@@ -276,22 +282,30 @@ Result<bool> ImportLedger::has_only_own_batches(SqlClient& client, const std::st
 std::unexpected<Error> ImportLedger::make_foreign_entry_error(
     std::span<const ForeignEntry> entries) const {
   const ForeignEntry& first = entries.front();
-  std::set<std::string> urls;
+  const std::string prefix = first.is_archived ? "#" : "";
+  std::map<std::size_t, std::set<std::string>> ranges;
   for (const ForeignEntry& entry : entries) {
     if (entry.table_condition == first.table_condition &&
         entry.quoted_ledger_name == first.quoted_ledger_name)
-      urls.insert(entry.url);
+      ranges[entry.range_index].insert(prefix + entry.url);
   }
-  const std::string prefix = first.is_archived ? "#" : "";
+  std::size_t object_count = 0;
+  std::vector<std::string> conditions;
+  for (const std::set<std::string>& urls :
+       ranges | std::views::values | std::views::take(kMaxPrintedRangeCount)) {
+    object_count += urls.size();
+    conditions.push_back(fmt::format("url BETWEEN {} AND {}", quote_literal(*urls.begin()),
+                                     quote_literal(*urls.rbegin())));
+  }
   return make_error(
       ErrorCode::kDataException,
       "{}: {} objects, this one among them, were imported into another table, from which {} may "
       "have their rows; if it lacks them, see docs/import-export.md; if it has them all, run "
       "INSERT INTO {} (table_oid, url, entity_tag) SELECT {}, {}, entity_tag FROM {} WHERE "
-      "{} AND url BETWEEN {} AND {} ORDER BY imported_at DESC ON CONFLICT DO NOTHING",
-      first.url, urls.size(), target_.quoted_name, quoted_name_, target_.oid,
-      first.is_archived ? "substr(url, 2)" : "url", first.quoted_ledger_name, first.table_condition,
-      quote_literal(prefix + *urls.begin()), quote_literal(prefix + *urls.rbegin()));
+      "{} AND ({}) ORDER BY imported_at DESC ON CONFLICT DO NOTHING",
+      ranges.begin()->second.begin()->substr(prefix.size()), object_count, target_.quoted_name,
+      quoted_name_, target_.oid, first.is_archived ? "substr(url, 2)" : "url",
+      first.quoted_ledger_name, first.table_condition, fmt::join(conditions, " OR "));
 }
 
 std::unexpected<Error> ImportLedger::make_change_error(std::string_view url) const {

@@ -61,6 +61,8 @@ class ImportLedger {
     std::int64_t microseconds = 0;
     std::string quoted_ledger_name;
     bool is_archived = false;
+    /// Equal for entries between whose URLs the ledger has none of another object.
+    std::size_t range_index = 0;
   };
 
   [[nodiscard]] Status prepare_table(SqlClient& client);

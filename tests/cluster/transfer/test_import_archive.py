@@ -2,6 +2,7 @@
 
 import pytest
 from support.object_source import MONTH_FILES, MONTH_ROWS
+from support.store_emulator import BUCKET
 
 DELETE_ENTRIES = "DELETE FROM fenceline_imported_files WHERE "
 OWN_ENTRIES = "table_oid = '{}'::regclass::oid::bigint"
@@ -77,5 +78,20 @@ def test_entries_of_release_3_are_archived(database, source):
     source.run_import(key="month=2", table="source", exit_status=1)
     database.execute(DELETE_ENTRIES + OWN_ENTRIES.format("source"))
     confirm_refused_files(source)
+    source.run_import()
+    assert source.read_rows() == MONTH_ROWS
+
+
+def test_confirmation_omits_a_discarded_file(database, source):
+    for months in ([2], [1, 3]):
+        database.execute(f"TRUNCATE source; {DELETE_ENTRIES} {OWN_ENTRIES.format('source')}")
+        for month in months:
+            source.run_import(key=f"month={month}", table="source")
+    database.execute("INSERT INTO target TABLE source")
+    (key,) = (source.prefix + name for name in MONTH_FILES if name.startswith("month=2"))
+    source.client.delete_object(Bucket=BUCKET, Key=key)
+    confirm_refused_files(source)
+    database.execute(DECLARATION)
+    source.write_objects(MONTH_FILES)
     source.run_import()
     assert source.read_rows() == MONTH_ROWS
