@@ -191,6 +191,26 @@ PlanRelations list_relations(const dialect::BoundStatement& statement) {
   return relations;
 }
 
+/// Appends the relations whose present names the views of `dependencies` have put into strings.
+Task<Status> add_named_sources(const StatementContext& context,
+                               std::vector<TableDependency>& dependencies) {
+  std::vector<const TableEntry*> entries;
+  for (const TableDependency& relation : dependencies) {
+    if (!relation.definition->view || !relation.name.as_of.empty()) continue;
+    for (const ViewSource& source : relation.definition->view->sources) {
+      if (!source.alias.empty()) continue;
+      if (const TableEntry* entry = find_table_by_id(context, source.table))
+        entries.push_back(entry);
+    }
+  }
+  for (const TableEntry* entry : entries) {
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+    dependencies.push_back(
+        {{entry->name.schema, entry->name.name}, entry->id, version->definition, 0});
+  }
+  co_return Status();
+}
+
 /// Whether an attempt within the bounds of the I/O thread must be repeated without them.
 bool exceeds_bounds(const auto& result) {
   return !result && result.error().code == ErrorCode::kStatementTooComplex;
@@ -283,8 +303,10 @@ Task<Result<std::shared_ptr<QueryPlan>>> QueryEngine::plan_for_duckdb(
   if (!is_inline || exceeds_bounds(translated))
     translated = co_await run_on(duckdb_->get_executor(), translate);
   if (!translated) co_return std::unexpected(std::move(translated).error());
+  PlanRelations relations = list_relations(*statement);
+  CO_RETURN_IF_ERROR(co_await add_named_sources(context, relations.dependencies));
   co_return std::make_shared<GeneralPlan>(services_, *duckdb_, *std::move(translated),
-                                          list_relations(*statement));
+                                          std::move(relations));
 }
 
 }  // namespace fenceline
