@@ -1,7 +1,7 @@
 # H605: RESTORE advances an unrelated sequence, or past a corrected setval
 
 - State: fixed
-- Test: `tests/cluster/test_restore_meaning.py::test_restore_skips_a_set_position_only_if_rows_can_have_it`
+- Test: `tests/cluster/test_restore_meaning.py::test_restore_skips_a_set_position_below_the_limit`
 
 **Found by** a model-run test.
 
@@ -12,9 +12,9 @@ sequence.
 as used.
 
 **Fix.** Only a sequence that is newer than the restored position can be the successor. Each `setval` records both
-of its positions. One that no `nextval` has followed counts only if the table was written before its correction,
-and never at the sequence's limit.
+of its positions, and one at the sequence's limit does not count.
 
-**Rejected.** Ignoring every such position repeats explicit IDs after a load, its `setval` and a wrong `setval`.
+**Rejected.** Ignoring the other positions that only `setval` had reached repeats explicit IDs, even if that is done
+only for a table without writes since the restored position (J701).
 
-**Cost.** About 40 bytes in the commit of a `setval`.
+**Cost.** About 40 bytes in the commit of a `setval`. A restore skips to a corrected `setval` below the limit.

@@ -68,3 +68,11 @@ def test_rewrite_of_an_empty_or_an_intermediate_table_is_noticed(admin):
     for table in ("reloaded", "recreated"):
         with expect_error("42804"):
             admin.execute(restore.format(table))
+
+
+@pytest.mark.parametrize("admin", ["release_3_keys"], indirect=True)
+def test_rewrite_beside_a_truncation_is_noticed(admin):
+    (lsn,) = admin.execute("TABLE last_positions").fetchone()
+    admin.execute(f"RESTORE TABLE grown PARTITION m1 FOR SYSTEM_VERSION AS OF {lsn}")
+    with expect_error("42804"):
+        admin.execute(f"RESTORE TABLE emptied PARTITION m1 FOR SYSTEM_VERSION AS OF {lsn}")

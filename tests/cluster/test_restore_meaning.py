@@ -368,14 +368,14 @@ def test_restore_ignores_a_position_that_only_setval_has_reached(writer):
 @pytest.mark.parametrize(
     ("job", "first_id"),
     [
-        (["SELECT setval('lines_id_seq', 500)"], 4),
+        (["SELECT setval('lines_id_seq', 500)"], 501),
         (["UPDATE lines SET amount = 0", "SELECT setval('lines_id_seq', 2147483647)"], 4),
         (["SELECT setval('lines_id_seq', 500)", "SELECT nextval('lines_id_seq')"], 502),
         (["INSERT INTO lines VALUES (2, 500)", "SELECT setval('lines_id_seq', 500)"], 501),
     ],
-    ids=["unused", "exhausted", "used", "explicit_ids"],
+    ids=["restored_ids", "exhausted", "used", "explicit_ids"],
 )
-def test_restore_skips_a_set_position_only_if_rows_can_have_it(writer, job, first_id, partition):
+def test_restore_skips_a_set_position_below_the_limit(writer, job, first_id, partition):
     past = commit(writer, CREATE_LINES.format(SERIAL))
     for statement in [*job, "SELECT setval('lines_id_seq', 1)"]:
         writer.execute(statement)

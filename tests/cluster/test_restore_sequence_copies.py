@@ -109,3 +109,81 @@ def test_dropped_sequence_of_the_same_name_is_no_copy(writer):
     ):
         writer.execute(statement)
     assert fetch_value(writer, INSERT.format("invoices")) == 2
+
+
+@pytest.mark.parametrize("rewind", ["SELECT setval('ids', 1, false)", "ALTER SEQUENCE ids RESTART"])
+def test_restore_without_usage_is_refused_if_ids_would_repeat(writer, rewind):
+    past = commit(
+        writer,
+        f"""CREATE SEQUENCE ids; CREATE TABLE notes (id int DEFAULT nextval('ids'));
+        INSERT INTO notes DEFAULT VALUES; ALTER TABLE notes OWNER TO {writer.user}""",
+    )
+    restore = f"SET ROLE {writer.user}; RESTORE TABLE notes {past}; RESET ROLE"
+    writer.execute(restore)
+    writer.execute(rewind)
+    with expect_error("42501"):
+        writer.execute(restore)
+    writer.execute(f"GRANT USAGE ON SEQUENCE ids TO {writer.user}; {restore}")
+    assert fetch_value(writer, INSERT.format("notes")) > 1
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("job", ["DROP TABLE notes", "TRUNCATE notes RESTART IDENTITY"])
+def test_exhausted_sequence_is_restored_at_its_limit(writer, job, sign):
+    limit = "MAXVALUE {}" if sign > 0 else "MINVALUE -{}"
+    past = commit(
+        writer,
+        f"""CREATE TABLE notes (id int GENERATED ALWAYS AS IDENTITY
+        (INCREMENT {sign} {limit.format(2)}));
+        INSERT INTO notes VALUES (DEFAULT), (DEFAULT)""",
+    )
+    writer.execute(job)
+    writer.execute(f"RESTORE TABLE notes {past}")
+    position = writer.execute("SELECT last_value, is_called FROM notes_id_seq").fetchone()
+    assert position == (2 * sign, True)
+    with expect_error("2200H"):
+        writer.execute(INSERT.format("notes"))
+    writer.execute(f"ALTER TABLE notes ALTER id SET {limit.format(9)}")
+    assert fetch_value(writer, INSERT.format("notes")) == 3 * sign
+
+
+def test_restore_ignores_a_setval_to_the_limit_before_a_restart(writer):
+    past = commit(writer, f"CREATE TABLE notes (id serial); {INSERT.format('notes')}")
+    writer.execute("SELECT setval('notes_id_seq', 2147483647)")
+    writer.execute("ALTER SEQUENCE notes_id_seq RESTART")
+    writer.execute(f"RESTORE TABLE notes {past}")
+    assert fetch_value(writer, INSERT.format("notes")) == 2
+
+
+@pytest.mark.parametrize("creation", ["RESTORE TABLE notes {}", "CREATE TABLE notes (id serial)"])
+def test_restore_skips_the_values_of_a_copy_that_its_transaction_has_dropped(writer, creation):
+    past = commit(writer, f"CREATE TABLE notes (id serial); {INSERT.format('notes')}")
+    writer.execute(f"DROP TABLE notes; {creation.format(past)}")
+    last_id = max(fetch_value(writer, INSERT.format("notes")) for _ in range(100))
+    writer.execute(f"DROP TABLE notes; RESTORE TABLE notes {past}")
+    assert fetch_value(writer, INSERT.format("notes")) > last_id
+
+
+@pytest.mark.parametrize(
+    "repair",
+    [
+        """CREATE SEQUENCE ids OWNED BY notes.id;
+        ALTER TABLE notes ALTER id SET DEFAULT nextval('ids')""",
+        "ALTER TABLE notes ALTER id ADD GENERATED ALWAYS AS IDENTITY",
+        """CREATE TABLE other (id smallserial);
+        ALTER TABLE notes ALTER id SET DEFAULT nextval('other_id_seq')""",
+    ],
+    ids=["owned", "identity", "other_table"],
+)
+def test_sequence_of_another_column_does_not_replace_a_shared_one(writer, repair):
+    past = commit(
+        writer,
+        """CREATE TABLE invoices (id serial); CREATE TABLE notes (LIKE invoices INCLUDING ALL);
+        INSERT INTO notes DEFAULT VALUES""",
+    )
+    writer.execute(f"DROP TABLE invoices CASCADE; {repair}")
+    for table in ("notes", "invoices"):
+        writer.execute(f"RESTORE TABLE {table} {past}")
+    writer.execute("DROP TABLE IF EXISTS other")
+    first_id = fetch_value(writer, INSERT.format("invoices"))
+    assert fetch_value(writer, INSERT.format("notes")) == first_id + 1

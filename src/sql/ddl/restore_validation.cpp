@@ -24,6 +24,8 @@ struct UnrecordedChange {
   TableId table;
   /// Those whose manifests it has changed. Empty if the table had no rows.
   std::vector<std::string> partition_names;
+  /// Its transaction has also emptied or filled a partition.
+  bool has_row_changes = false;
 };
 
 /// Returns nothing if the version is not readable.
@@ -54,6 +56,13 @@ Task<Result<std::vector<ObjectId>>> list_block_ids(const StatementContext& conte
   co_return ids;
 }
 
+bool has_rows(const TableVersion& table) {
+  for (std::size_t index = 0; index < table.partitions.size(); ++index) {
+    if (!table.partitions.get_view(index).content.is_empty()) return true;
+  }
+  return false;
+}
+
 bool is_same_structure(const TableVersion& left, const TableVersion& right) {
   const auto get_records = [](const auto& page) -> const std::string& {
     return page->get_records();
@@ -66,12 +75,18 @@ bool is_same_structure(const TableVersion& left, const TableVersion& right) {
 /// The index of a key also changes the manifests, but keeps the blocks.
 Task<Result<bool>> may_have_rewritten(const StatementContext& context,
                                       const UnrecordedChange& change, bool is_retyped) {
-  if (change.partition_names.empty() && is_retyped) co_return true;
+  if (change.partition_names.empty() && !change.has_row_changes && is_retyped) co_return true;
   CO_ASSIGN_OR_RETURN(const auto before,
                       co_await load_past_version(context, change.table, Lsn{change.lsn.value - 1}));
   CO_ASSIGN_OR_RETURN(const auto after,
                       co_await load_past_version(context, change.table, change.lsn));
   if (!before || !after) co_return !change.partition_names.empty();
+  if (change.has_row_changes && (!has_rows(*before->version) || !has_rows(*after->version)) &&
+      before->entry.name == after->entry.name &&
+      before->version->partitions.size() == after->version->partitions.size() &&
+      (is_retyped || *before->version->definition == *after->version->definition)) {
+    co_return true;
+  }
   // A conversion to the same type leaves no trace in a table without rows, unlike other actions.
   if (change.partition_names.empty())
     co_return before->entry.name ==
@@ -144,7 +159,8 @@ Task<Status> check_unrecorded_rewrites(const StatementContext& context, const Ta
     if (!is_same_table || !operation.operation().contains("ALTER TABLE")) return false;
     // The row of a whole table stands for a commit that has changed no partition's rows.
     if (operation.partition_name().empty()) return operation.rows_before() == 0;
-    return operation.rows_before() > 0 && operation.rows_after() > 0;
+    return (operation.rows_before() > 0 && operation.rows_after() > 0) ||
+           operation.operation().contains(',');
   };
   std::vector<UnrecordedChange> changes;
   CommitScan scan{lsn.get_next()};
@@ -158,8 +174,12 @@ Task<Status> check_unrecorded_rewrites(const StatementContext& context, const Ta
             changes.back().table != change.table) {
           changes.push_back(change);
         }
-        if (!operation.partition_name().empty())
+        if (operation.partition_name().empty()) continue;
+        if (operation.rows_before() > 0 && operation.rows_after() > 0) {
           changes.back().partition_names.push_back(operation.partition_name());
+        } else {
+          changes.back().has_row_changes = true;
+        }
       }
     }
     return true;

@@ -7,23 +7,9 @@
 #include "history/history_service.h"
 #include "log/log_format.h"
 #include "sql/query/system_definition.h"
+#include "transaction/transaction.h"
 
 namespace fenceline::ddl {
-namespace {
-
-bool may_write_rows(const proto::HistoryCommit& commit, const std::set<TableId>& tables) {
-  for (const proto::TransactionDescription& transaction : commit.description().transactions()) {
-    for (const proto::HistoryOperation& operation : transaction.operations()) {
-      if (tables.contains(TableId{operation.table_id()}) && operation.rows_after() > 0 &&
-          operation.operation() != "DELETE" && operation.operation() != "MAINTENANCE") {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-}  // namespace
 
 bool is_trusted_copy(const StatementContext& context, const TableDefinition& copy,
                      const TableDefinition& original) {
@@ -48,8 +34,7 @@ bool precedes_value(const SequenceDefinition& sequence, Int128 left, Int128 righ
 
 Task<Result<SequenceHistory>> SequenceHistory::load_changes(const StatementContext& context,
                                                             const CatalogSnapshot& past_snapshot,
-                                                            std::span<const TableEntry> sequences,
-                                                            std::set<TableId> tables) {
+                                                            std::span<const TableEntry> sequences) {
   SequenceHistory history(past_snapshot);
   if (sequences.empty()) co_return history;
   const auto is_relevant = [&](const proto::TableChange& change) {
@@ -62,17 +47,14 @@ Task<Result<SequenceHistory>> SequenceHistory::load_changes(const StatementConte
     history.has_unrecorded_rewinds_ =
         !context.catalog->get_snapshot()->find_table(counter_table->id);
   Status status;
-  bool has_writes = false;
-  std::map<std::string, std::optional<SequencePosition>> set_positions;
   CommitScan scan{past_snapshot.get_lsn().get_next()};
   scan.visit_commit = [&](const proto::HistoryCommit& commit) {
     history.has_unrecorded_rewinds_ |= commit.description().format_version() == 0;
-    has_writes = has_writes || may_write_rows(commit, tables);
     for (const proto::CounterRewind& rewind : commit.description().rewinds()) {
       const SequencePosition position{rewind.value(), rewind.is_called()};
-      std::optional<SequencePosition>& set_position = set_positions[rewind.counter_id()];
-      history.former_positions_.emplace(
-          rewind.counter_id(), FormerPosition{position, set_position == position, has_writes});
+      std::optional<SequencePosition>& set_position = history.set_positions_[rewind.counter_id()];
+      history.former_positions_.emplace(rewind.counter_id(),
+                                        FormerPosition{position, set_position == position});
       set_position.reset();
       if (rewind.has_new_value()) set_position = {rewind.new_value(), rewind.is_new_value_called()};
     }
@@ -93,14 +75,24 @@ Task<Result<std::map<std::string, SequenceDefinition>>> SequenceHistory::load_co
     const StatementContext& context, std::span<const TableEntry> sources) const {
   const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
   const std::shared_ptr<const HistoryState> state = context.catalog->get_history();
+  std::vector<TableEntry> former_entries = replaced_entries_;
+  std::set<TableId> uncommitted_drops;
+  for (const auto& [id, table] : context.transaction->get_write_set().get_tables()) {
+    if (!table.base || table.current) continue;
+    uncommitted_drops.insert(id);
+    former_entries.push_back(table.base->entry);
+  }
+  const auto is_dropped = [&](TableId id) {
+    return snapshot->find_table(id) == nullptr || uncommitted_drops.contains(id);
+  };
   std::map<std::string, SequenceDefinition> counters;
   for (const TableEntry& source : sources) {
     std::vector<TableEntry> entries;
     const TableEntry* current = snapshot->find_table(source.id);
     if (current != nullptr) entries.push_back(*current);
-    for (const TableEntry& entry : replaced_entries_) {
+    for (const TableEntry& entry : former_entries) {
       const bool is_dropped_copy =
-          current == nullptr && entry.name == source.name && !snapshot->find_table(entry.id);
+          is_dropped(source.id) && entry.name == source.name && is_dropped(entry.id);
       if ((entry.id == source.id || is_dropped_copy) &&
           !state->is_purged(entry.id, past_snapshot_->get_lsn())) {
         entries.push_back(entry);
@@ -126,19 +118,25 @@ Task<Result<std::optional<Int128>>> SequenceHistory::find_unused_value(
   CO_ASSIGN_OR_RETURN(const auto counters, co_await load_counters(context, sources));
   std::vector<std::optional<SequencePosition>> positions;
   for (const auto& [counter_id, sequence] : counters) {
+    // Rows can have explicit values up to a position of setval(), but no value follows the limit.
+    const auto is_exhausted = [&](SequencePosition position) {
+      const Int128 value = get_next_value(sequence, position);
+      return value < sequence.minimum || value > sequence.maximum;
+    };
     if (counter_id != target.counter_id) {
-      CO_ASSIGN_OR_RETURN(positions.emplace_back(),
+      CO_ASSIGN_OR_RETURN(const auto position,
                           accept_lost_position(co_await read_counter(context, sequence)));
+      const auto set_position = set_positions_.find(counter_id);
+      const bool is_set = set_position != set_positions_.end() && set_position->second == position;
+      if (position && !(is_set && is_exhausted(*position))) positions.push_back(position);
     }
     if (has_unrecorded_rewinds_) {
       CO_ASSIGN_OR_RETURN(positions.emplace_back(), accept_lost_position(co_await read_counter(
                                                         context, sequence, *past_snapshot_)));
     }
     for (auto [entry, end] = former_positions_.equal_range(counter_id); entry != end; ++entry) {
-      const auto& [position, is_set, follows_writes] = entry->second;
-      const Int128 value = get_next_value(sequence, position);
-      const bool is_exhausted = value < sequence.minimum || value > sequence.maximum;
-      if (!is_set || (follows_writes && !is_exhausted)) positions.emplace_back(position);
+      const auto& [position, is_set] = entry->second;
+      if (!is_set || !is_exhausted(position)) positions.emplace_back(position);
     }
   }
   std::optional<Int128> unused_value;

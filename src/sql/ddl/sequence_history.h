@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <span>
 
 #include "catalog/catalog_snapshot.h"
@@ -15,11 +14,9 @@ namespace fenceline::ddl {
 class SequenceHistory {
  public:
   /// Reads the commits after `past_snapshot`, which must outlive the result, for `sequences`.
-  /// `tables` are those whose rows have their values.
   static Task<Result<SequenceHistory>> load_changes(const StatementContext& context,
                                                     const CatalogSnapshot& past_snapshot,
-                                                    std::span<const TableEntry> sequences,
-                                                    std::set<TableId> tables);
+                                                    std::span<const TableEntry> sequences);
 
   /// Returns the first value of `target` after all that `sources` have returned, and the dropped
   /// sequences that have taken the name of a dropped source. It ignores the present position of the
@@ -40,8 +37,6 @@ class SequenceHistory {
     SequencePosition position;
     /// The preceding setval() had chosen it, and no nextval() has followed.
     bool is_set = false;
-    /// The tables had been written by then, so they can have explicit values up to it.
-    bool follows_writes = false;
   };
 
   explicit SequenceHistory(const CatalogSnapshot& past_snapshot) : past_snapshot_(&past_snapshot) {}
@@ -54,6 +49,8 @@ class SequenceHistory {
   std::vector<TableEntry> replaced_entries_;
   /// By counter ID.
   std::multimap<std::string, FormerPosition> former_positions_;
+  /// By counter ID: the position that the last setval() has chosen, if it is recorded.
+  std::map<std::string, std::optional<SequencePosition>> set_positions_;
   /// Release 3 recorded none of those, and a recovery point can drop all positions.
   bool has_unrecorded_rewinds_ = false;
 };

@@ -74,17 +74,16 @@ Status restart_counter(SequenceDefinition& sequence, const RestartPosition& posi
 
 /// Returns nothing if `relation` is past the values of `sources`, the last of which is itself. For
 /// a sequence that `table` does not own, the user needs the privilege of setval(), or that of
-/// nextval() to skip only its own former values.
+/// nextval() to skip only its own former values. Errors: kInsufficientPrivilege if it would repeat
+/// those, and the user has neither.
 Task<Result<std::optional<RestartPosition>>> find_restart_value(
     const StatementContext& context, const SequenceHistory& history, TableId table,
     const TableDefinition& relation, std::span<const TableEntry> sources) {
   if (!relation.sequence) co_return std::nullopt;
   const SequenceDefinition& sequence = *relation.sequence;
   const std::uint8_t privileges = get_privileges(*context.authorization, relation);
-  if (sequence.owning_table != table && (privileges & kUpdatePrivilege) == 0) {
-    if ((privileges & kUsagePrivilege) == 0) co_return std::nullopt;
-    sources = sources.last(1);
-  }
+  const bool can_set = sequence.owning_table == table || (privileges & kUpdatePrivilege) != 0;
+  if (!can_set) sources = sources.last(1);
   // The operator has positioned a copy after the values of its original.
   std::vector<TableEntry> others(sources.begin(), sources.end() - 1);
   std::erase_if(others, [&](const TableEntry& entry) {
@@ -97,9 +96,14 @@ Task<Result<std::optional<RestartPosition>>> find_restart_value(
   if (!value) co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(const auto position,
                       accept_lost_position(co_await read_position(context, sequence)));
-  if (position && precedes_value(sequence, get_next_value(sequence, *position), *value))
-    co_return *value;
-  co_return std::nullopt;
+  if (!position || !precedes_value(sequence, get_next_value(sequence, *position), *value))
+    co_return std::nullopt;
+  if (can_set || (privileges & kUsagePrivilege) != 0) co_return *value;
+  co_return make_error(
+      ErrorCode::kInsufficientPrivilege,
+      "cannot restore: sequence \"{}\" would repeat its former values, and advancing "
+      "it requires USAGE",
+      sources.back().name.name);
 }
 
 /// Advances today's sequence `id` past the values that it and `sources` have returned.
@@ -154,10 +158,8 @@ class SequenceRestore {
       if (!sequence.is_owned) kept_sequences.push_back(*same);
       unassigned_.erase(same);
     }
-    const std::set tables{table_.get_id(), past_.entry.id};
-    CO_ASSIGN_OR_RETURN(
-        const SequenceHistory history,
-        co_await SequenceHistory::load_changes(context_, past_snapshot_, entries, tables));
+    CO_ASSIGN_OR_RETURN(const SequenceHistory history,
+                        co_await SequenceHistory::load_changes(context_, past_snapshot_, entries));
     std::map<std::string, std::string> new_names;
     for (const PastSequence& sequence : sequences) {
       CO_ASSIGN_OR_RETURN(const auto name, co_await restore_sequence(sequence, history));
@@ -301,7 +303,7 @@ class SequenceRestore {
         candidates = {*copy};
       // The column may have got a new sequence in its place.
       const std::vector<TableEntry> sources = list_sources(sequence);
-      if (sources.size() == 2 && past_snapshot_.find_table(sources.front().id) == nullptr &&
+      if (sources.size() == 2 && can_replace(sources.front(), sequence) &&
           (candidates.empty() || candidates.contains(sources.front().id))) {
         candidates = {sources.front().id};
       }
@@ -312,6 +314,20 @@ class SequenceRestore {
         co_return copy;
     }
     co_return std::nullopt;
+  }
+
+  /// Whether `entry` is newer than the restored position, and has no other owner than `sequence`.
+  bool can_replace(const TableEntry& entry, const PastSequence& sequence) const {
+    // `find_relations` has loaded it.
+    const auto version = find_loaded_version(context_, entry);
+    if (past_snapshot_.find_table(entry.id) != nullptr || !version ||
+        !version->definition->sequence)
+      return false;
+    const TableEntry* owner =
+        find_table_by_id(context_, version->definition->sequence->owning_table);
+    const TableEntry* former_owner =
+        past_snapshot_.find_table(get_sequence(sequence.relation).owning_table);
+    return owner == nullptr || (former_owner != nullptr && owner->name == former_owner->name);
   }
 
   /// A copy by release 3 has only the names of the sequence and of its owning table.
@@ -519,9 +535,8 @@ Task<Status> restore_partition_sequences(Environment& environment, const TableEd
     const TableEntry* entry = find_table_by_id(context, id);
     if (entry != nullptr && sources.try_emplace(id).second) entries.push_back(*entry);
   }
-  const std::set tables{table.get_id(), past.entry.id};
-  CO_ASSIGN_OR_RETURN(const SequenceHistory history, co_await SequenceHistory::load_changes(
-                                                         context, past_snapshot, entries, tables));
+  CO_ASSIGN_OR_RETURN(const SequenceHistory history,
+                      co_await SequenceHistory::load_changes(context, past_snapshot, entries));
   for (const auto& [id, replaced_entries] : sources)
     CO_RETURN_IF_ERROR(
         co_await skip_used_values(environment, history, table.get_id(), id, replaced_entries));

@@ -16,6 +16,15 @@ constexpr std::array<DataType, 3> kColumnTypes{
     {{TypeId::kBytea}, {TypeId::kBigint}, {TypeId::kBoolean}}};
 constexpr std::array<ColumnId, 3> kColumnIds{{{1}, {2}, {3}}};
 
+/// A restore can put `first_value` beyond the limit, which setval() and a dump would refuse.
+SequencePosition get_initial_position(const SequenceDefinition& sequence) {
+  const bool is_ascending = sequence.increment > 0;
+  const std::int64_t limit = is_ascending ? sequence.maximum : sequence.minimum;
+  const bool is_exhausted =
+      is_ascending ? sequence.first_value > limit : sequence.first_value < limit;
+  return {is_exhausted ? limit : sequence.first_value, is_exhausted};
+}
+
 Task<Result<LockedCounter>> find_counter(CacheReader cache,
                                          std::shared_ptr<const TableVersion> table,
                                          const SequenceDefinition& sequence) {
@@ -33,7 +42,7 @@ Task<Result<LockedCounter>> find_counter(CacheReader cache,
           location.get_row_id(row)};
     }
   }
-  co_return LockedCounter{{sequence.first_value}};
+  co_return LockedCounter{get_initial_position(sequence)};
 }
 
 Task<Status> create_counter_table(Transaction& transaction) {
@@ -91,7 +100,7 @@ Task<Result<SequencePosition>> read_counter(const StatementContext& context,
                                             const SequenceDefinition& sequence,
                                             const CatalogSnapshot& snapshot) {
   const TableEntry* entry = snapshot.find_relation(kCounterTableName);
-  LockedCounter counter{{sequence.first_value}};
+  LockedCounter counter{get_initial_position(sequence)};
   if (entry != nullptr) {
     const Interruption* interruption = context.interruption.get();
     CO_ASSIGN_OR_RETURN(const auto table,
@@ -110,7 +119,7 @@ Task<Result<LockedCounter>> lock_counter(Transaction& transaction,
     co_return co_await find_counter(transaction.get_writer_services().cache, table->version,
                                     sequence);
   CO_RETURN_IF_ERROR(co_await create_counter_table(transaction));
-  co_return LockedCounter{{sequence.first_value}};
+  co_return LockedCounter{get_initial_position(sequence)};
 }
 
 Task<Status> store_counter(Transaction& transaction, const SequenceDefinition& sequence,
