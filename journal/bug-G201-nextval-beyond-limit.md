@@ -12,5 +12,5 @@
 **Fix.** The optimizer gives a volatile session function one row at a time if a `LIMIT` or `EXISTS` can end its pipeline
 (`split_into_single_rows`). A volatile `WITH` query that only the `FROM` of its own limited query reads is inlined.
 
-**Cost.** Such a query passes single rows up to its limit. Values are still skipped in a correlated subquery, a shared
+**Cost.** Such a query passes single rows up to its limit: 1.9 s instead of 0.8 s for 200,000 rows, in one run. Values are still skipped in a correlated subquery, a shared
 `WITH` query, `VALUES` and the later inputs of `UNION ALL`.

@@ -16,5 +16,5 @@ guard `WHERE jsonb_typeof(lines) = 'array'`, because DuckDB moves no fallible co
 printer now places the conditions on those items itself. A join by row number, as DuckDB makes for arrays, was rejected
 because its window keeps conditions from the scan.
 
-**Cost.** The lateral join remains for a locking clause, a correlated query, a join condition other than `true`, and an
+**Cost.** The lateral join remains for `UPDATE` and `DELETE` (J804), a locking clause, a correlated query, a join condition other than `true`, and an
 argument that is volatile or has a subquery.

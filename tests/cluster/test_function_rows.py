@@ -121,3 +121,13 @@ def test_column_of_json_elements_is_named_value(connections, query):
 def test_json_elements_keep_the_column_name_of_a_dump_of_release_3(connections):
     query = "SELECT e.e, e.ordinality FROM jsonb_array_elements('[7]') WITH ORDINALITY e"
     assert connections[0].execute(query).fetchall() == [(7, 1)]
+
+
+@pytest.mark.parametrize(
+    "change", ["UPDATE batches b SET numbers = NULL FROM", "DELETE FROM batches b USING"]
+)
+def test_change_expands_only_the_documents_of_its_target_rows(connections, change):
+    query = f"{change} notes n, jsonb_array_elements(n.body) e WHERE n.id = b.id AND e = '3'"
+    for connection in connections:
+        with connection.transaction(force_rollback=True):
+            assert connection.execute(query).rowcount == 1

@@ -138,8 +138,7 @@ class ChangePrinter {
 
   void print_update_or_delete() {
     source_sql_ = print_target();
-    if (!change_.from.empty())
-      source_sql_ += ", " + print_from(change_.from, printer_, change_.where);
+    if (!change_.from.empty()) source_sql_ += ", " + print_from(change_.from, printer_);
     source_sql_ += print_condition("WHERE", change_.where, printer_);
     if (!change_.from.empty()) {
       // The writer skips repetitions too, but this spares the later steps a copy for each match.

@@ -39,7 +39,11 @@ std::string print_guards(std::span<const BoundFrom* const> inputs, Bound filter,
 
 bool expands_document(const BoundFrom& item, std::span<const BoundFrom* const> inputs,
                       const Printer& printer) {
-  // The subquery would hide the row ID of a locked table.
+  // The subquery would hide the row ID of a locked table. The target of UPDATE and DELETE is not
+  // among `inputs`, so its join could not guard the call.
+  const RelationUse kind = printer.statement.kind;
+  if (printer.level == nullptr && (kind == RelationUse::kUpdate || kind == RelationUse::kDelete))
+    return false;
   if (item.kind != BoundFromKind::kFunction || item.functions.size() != 1 ||
       printer.is_correlated || printer.statement.locks_rows)
     return false;
