@@ -187,3 +187,13 @@ def test_sequence_of_another_column_does_not_replace_a_shared_one(writer, repair
     writer.execute("DROP TABLE IF EXISTS other")
     first_id = fetch_value(writer, INSERT.format("invoices"))
     assert fetch_value(writer, INSERT.format("notes")) == first_id + 1
+
+
+@pytest.mark.xfail(reason="J705: a restored position at the limit counts as used", strict=True)
+def test_restore_ignores_an_earlier_setval_to_the_limit(writer):
+    writer.execute("CREATE TABLE notes (id serial)")
+    writer.execute("SELECT setval('notes_id_seq', 2147483647)")
+    past = commit(writer, "INSERT INTO notes VALUES (1)")
+    writer.execute("SELECT setval('notes_id_seq', 1)")
+    writer.execute(f"RESTORE TABLE notes {past}")
+    assert fetch_value(writer, INSERT.format("notes")) == 2

@@ -21,7 +21,6 @@ def test_cached_plan_follows_the_rename_of_a_named_table(connection, is_prepared
             assert connection.execute("TABLE v", prepare=is_prepared).fetchall() == [(True,)]
 
 
-@pytest.mark.xfail(reason="J707: the view reads the dropped column as NULL", strict=True)
 def test_whole_row_within_an_aliased_join_needs_its_columns(connection):
     connection.execute(
         "CREATE VIEW v AS SELECT d FROM (t JOIN LATERAL (SELECT to_json(t) d) l ON true) j"

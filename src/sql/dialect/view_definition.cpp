@@ -141,6 +141,7 @@ ViewSource make_source(const RecordedNames& names, const RecordedNames::Table& t
 Result<ViewDefinition> make_view(const StatementContext& context, const BoundStatement& statement,
                                  std::vector<SourceRelation>& relations) {
   ViewDefinition view;
+  std::set<std::size_t> whole_row_indexes;
   TextEditor editor(statement.text);
   // The replacement of a star or a table supersedes this one.
   remove_column_schemas(editor);
@@ -165,6 +166,8 @@ Result<ViewDefinition> make_view(const StatementContext& context, const BoundSta
     if (stored->name.name != table.name)
       return make_unsupported_error("a partition instead of its table");
     if (!table.alias.empty()) skip_alias(cursor);
+    if (statement.names->whole_row_sources.contains(table.from->source))
+      whole_row_indexes.insert(view.sources.size());
     view.sources.push_back(make_source(*statement.names, table));
     relations.push_back(
         {quote_qualified_name(find_table_by_id(context, stored->id)->name), stored->definition});
@@ -182,6 +185,13 @@ Result<ViewDefinition> make_view(const StatementContext& context, const BoundSta
     editor.replace_tokens(first, cursor.position, fmt::format("${}", view.sources.size()));
   }
   view.query = editor.build_text();
+  // The whole row of such a source would show a dropped column as NULL.
+  for (const std::size_t index : list_aliased_join_sources(view)) {
+    if (!whole_row_indexes.contains(index)) continue;
+    ViewSource& source = view.sources[index];
+    source.read_columns = source.columns | std::views::transform(&ColumnDefinition::id) |
+                          std::ranges::to<std::vector>();
+  }
   for (const NameLiteral& literal : list_regtype_literals(statement.text)) {
     const TableEntry* entry = find_named_type(context, literal);
     if (entry != nullptr && !std::ranges::contains(view.types, entry->id))

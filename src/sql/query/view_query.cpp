@@ -107,6 +107,16 @@ std::string format_former_columns(const ViewSource& source, const SourceRelation
 
 }  // namespace
 
+std::vector<std::size_t> list_aliased_join_sources(const ViewDefinition& view) {
+  const std::vector<Token> tokens = read_tokens(view.query).value_or(std::vector<Token>());
+  std::vector<std::size_t> indexes;
+  for (const Token* token : find_aliased_join_inputs(view.query, tokens)) {
+    std::size_t number = 0;
+    if (absl::SimpleAtoi(token->text.substr(1), &number)) indexes.push_back(number - 1);
+  }
+  return indexes;
+}
+
 std::string format_view_query(const ViewDefinition& view,
                               std::span<const SourceRelation> relations) {
   const std::vector<Token> tokens = read_tokens(view.query).value_or(std::vector<Token>());

@@ -20,4 +20,8 @@ struct SourceRelation {
 std::string format_view_query(const ViewDefinition& view,
                               std::span<const SourceRelation> relations);
 
+/// Returns the indexes of the sources that are inputs of a join with an alias. They keep their
+/// former columns.
+std::vector<std::size_t> list_aliased_join_sources(const ViewDefinition& view);
+
 }  // namespace fenceline

@@ -116,7 +116,10 @@ Bound make_whole_row(Scope& scope, Scope& owner, const ScopeTable& table, std::u
     if (arguments[0] == nullptr && column.is_in_primary_key)
       arguments[0] = binder.create_node(BoundKind::kIs, kBooleanType, {&value, 1}, "NOT NULL");
   }
-  if (read_columns) binder.names->read_columns = *std::move(read_columns);
+  if (read_columns) {
+    for (const auto& column : std::exchange(binder.names->read_columns, *std::move(read_columns)))
+      binder.names->whole_row_sources.insert(column.first);
+  }
   if (arguments[0] == nullptr) {
     throw_unsupported("a whole row without a primary key on the nullable side of an outer join",
                       position);

@@ -44,6 +44,8 @@ struct RecordedNames {
   /// The alias, which may be empty, of each function in FROM whose column is implicitly `value`.
   std::map<std::uint32_t, std::string> value_functions;
   std::set<std::pair<SourceId, std::uint32_t>> read_columns;
+  /// The relations whose whole row is read. That adds nothing to `read_columns`.
+  std::set<SourceId> whole_row_sources;
   /// The tables whose primary key determines a column that GROUP BY does not list.
   std::set<SourceId> grouped_sources;
   std::map<std::uint32_t, Conversion> conversions;
