@@ -122,4 +122,4 @@ main job's store requests instead, about 1,900 a second. `docs/performance.md` h
 - The unmerged month adds about 400 GETs/s at 300 lookups/s, and causes refusals at 400. Its filters have 1.5 GB, which a real pool would hold as
   staged data. That was not measured: it needs `ARCHIVE_DISK_CACHE` of several GiB. Otherwise the remedy is that an exchange moves the
   staging table's merged segment, so that a lookup reads one more page instead of 50 filters.
-- A replica had 1.7 to 2.5 GB resident with a memory cache of 512 MiB. We did not find out what holds it. Each of 3 replicas owns two thirds of the tables.
+- A replica had 1.7 to 2.5 GB resident with a memory cache of 512 MiB. [Most of the excess was the allocator's](bug-F003-caches-exceed-resident-bound.md). Each of 3 replicas owns two thirds of the tables.

@@ -11,6 +11,26 @@ constexpr std::uint8_t kMaxUseCount = 3;
 
 }  // namespace
 
+MemoryCache::MemoryCache(std::size_t capacity)
+    : initial_shard_capacity_(capacity / kShardCount), shard_capacity_(initial_shard_capacity_) {
+  for (Shard& shard : shards_) shard.capacity = initial_shard_capacity_;
+}
+
+void MemoryCache::set_capacity_share(double share) {
+  const auto capacity =
+      static_cast<std::size_t>(share * static_cast<double>(initial_shard_capacity_));
+  if (shard_capacity_.exchange(capacity) == capacity) return;
+  for (Shard& shard : shards_) {
+    // Each eviction takes the lock anew, so that no lookup waits for all of them.
+    for (bool is_reduced = false; !is_reduced;) {
+      const std::scoped_lock lock(shard.mutex);
+      if (shard.size > capacity) shard.evict_entry();
+      shard.capacity = std::max(capacity, shard.size);
+      is_reduced = shard.size <= capacity;
+    }
+  }
+}
+
 std::shared_ptr<const void> MemoryCache::find(const CacheKey& key) {
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
@@ -24,9 +44,9 @@ void MemoryCache::insert(const CacheKey& key, std::shared_ptr<const void> value,
                          bool skips_probation) {
   FENCELINE_ASSERT(value != nullptr);
   size += kEntryOverhead;
-  if (size > shard_capacity_) return;
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
+  if (size > shard.capacity) return;
   if (const auto existing = shard.entries.find(key); existing != shard.entries.end()) {
     Entry& entry = existing->second;
     if (size <= entry.size) return;
@@ -34,11 +54,11 @@ void MemoryCache::insert(const CacheKey& key, std::shared_ptr<const void> value,
     if (entry.is_on_probation) shard.probation_size += size - entry.size;
     entry.value.swap(value);
     entry.size = size;
-    while (shard.size > shard_capacity_) shard.evict_entry(shard_capacity_);
-    return shard.check_accounting(shard_capacity_);
+    while (shard.size > shard.capacity) shard.evict_entry();
+    return shard.check_accounting();
   }
-  if (shard.size + size > shard_capacity_ && !has_evicted()) has_evicted_ = true;
-  while (shard.size + size > shard_capacity_) shard.evict_entry(shard_capacity_);
+  if (shard.size + size > shard.capacity && !has_evicted()) has_evicted_ = true;
+  while (shard.size + size > shard.capacity) shard.evict_entry();
   const bool is_on_probation = !skips_probation && !shard.ghosts.contains(absl::HashOf(key));
   shard.entries.emplace(key, Entry{std::move(value), size, 0, is_on_probation});
   shard.size += size;
@@ -48,7 +68,7 @@ void MemoryCache::insert(const CacheKey& key, std::shared_ptr<const void> value,
     shard.probation_queue.push_back(key);
     shard.probation_size += size;
   }
-  shard.check_accounting(shard_capacity_);
+  shard.check_accounting();
 }
 
 /// The entry stays in its queue without a value, until it is evicted, replaced or removed.
@@ -65,10 +85,10 @@ void MemoryCache::erase(const CacheKey& key) {
   entry.use_count = 0;
   entry.value.swap(value);
   if (++shard.erasure_count > shard.entries.size() / 2) shard.remove_erased_entries();
-  shard.check_accounting(shard_capacity_);
+  shard.check_accounting();
 }
 
-void MemoryCache::Shard::check_accounting(std::size_t capacity) const {
+void MemoryCache::Shard::check_accounting() const {
   FENCELINE_ASSERT(entries.size() == probation_queue.size() + main_queue.size());
   FENCELINE_ASSERT(probation_size <= size && size <= capacity);
   FENCELINE_ASSERT(probation_size >= probation_queue.size() * kEntryOverhead);
@@ -93,9 +113,19 @@ void MemoryCache::Shard::remove_erased_entries() {
 }
 
 /// Examines the oldest entry of one queue, and either evicts it or moves it to the main queue.
-void MemoryCache::Shard::evict_entry(std::size_t capacity) {
+void MemoryCache::Shard::evict_entry() {
   const bool is_on_probation = probation_size > capacity / 10 || main_queue.empty();
   std::deque<CacheKey>& queue = is_on_probation ? probation_queue : main_queue;
+  // A cached table version holds its map pages, and does not count them. Their eviction would free
+  // no memory, so it is the last resort.
+  const auto is_held_page = [this](const CacheKey& key) {
+    return key.extent.object.kind == ObjectKind::kPartitionMapPage &&
+           entries.at(key).value.use_count() > 1;
+  };
+  for (std::size_t count = queue.size(); count > 1 && is_held_page(queue.front()); --count) {
+    queue.push_back(queue.front());
+    queue.pop_front();
+  }
   const CacheKey key = queue.front();
   queue.pop_front();
   Entry& entry = entries.at(key);

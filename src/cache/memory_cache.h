@@ -30,7 +30,7 @@ struct CacheKey {
 /// displacing the working set. Thread-safe.
 class MemoryCache {
  public:
-  explicit MemoryCache(std::size_t capacity) : shard_capacity_(capacity / kShardCount) {}
+  explicit MemoryCache(std::size_t capacity);
 
   std::shared_ptr<const void> find(const CacheKey& key);
 
@@ -41,6 +41,10 @@ class MemoryCache {
 
   /// Releases the value of an entry, if there is one.
   void erase(const CacheKey& key);
+
+  /// Evicts the entries that exceed `share` of the initial capacity. One thread at a time may call
+  /// it.
+  void set_capacity_share(double share);
 
   std::size_t get_size() const;
   /// Whether a new entry has ever displaced another.
@@ -58,9 +62,9 @@ class MemoryCache {
   };
 
   struct alignas(64) Shard {
-    void evict_entry(std::size_t capacity);
+    void evict_entry();
     void remove_erased_entries();
-    void check_accounting(std::size_t capacity) const;
+    void check_accounting() const;
 
     mutable std::mutex mutex;
     absl::flat_hash_map<CacheKey, Entry> entries;
@@ -69,6 +73,7 @@ class MemoryCache {
     /// The hashes of keys that recently left the probation queue unused.
     std::deque<std::size_t> ghost_queue;
     absl::flat_hash_set<std::size_t> ghosts;
+    std::size_t capacity = 0;
     std::size_t size = 0;
     std::size_t probation_size = 0;
     /// Since the last `remove_erased_entries`.
@@ -79,7 +84,8 @@ class MemoryCache {
     return shards_[(key.extent.checksum.value + key.variant) % kShardCount];
   }
 
-  std::size_t shard_capacity_;
+  const std::size_t initial_shard_capacity_;
+  std::atomic<std::size_t> shard_capacity_;
   std::atomic<bool> has_evicted_ = false;
   std::array<Shard, kShardCount> shards_;
 };

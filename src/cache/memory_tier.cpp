@@ -25,8 +25,7 @@ MemoryTier::MemoryTier(const CacheOptions& options)
       offered_results_(std::clamp<std::size_t>(options.memory_size / kUsualResultSize, 1,
                                                kMaxOfferedResultCount)) {
   if (options.slice_reads != SliceReads::kAuto) return;
-  const std::size_t spare_size = std::max(options.memory_size / 8, kMinSpareSize);
-  full_size_ = options.memory_size - std::min(spare_size, options.memory_size);
+  spare_size_ = std::max(options.memory_size / 8, kMinSpareSize);
   update_fullness();
 }
 
@@ -61,6 +60,12 @@ void MemoryTier::erase_extent(const Extent& extent) {
   if (&cache == &data_cache_) update_fullness();
 }
 
+void MemoryTier::set_capacity_share(double share) {
+  data_cache_.set_capacity_share(share);
+  catalog_cache_.set_capacity_share(share);
+  update_fullness();
+}
+
 CacheKey MemoryTier::make_derived_key(const Extent& extent, std::string_view parameter) {
   return {extent,
           std::max(static_cast<std::uint32_t>(absl::HashOf(parameter)), kDecodedVariant + 1)};
@@ -83,7 +88,8 @@ void MemoryTier::insert_entry(const CacheKey& key, std::shared_ptr<const void> v
 }
 
 void MemoryTier::update_fullness() {
-  if (full_size_) is_nearly_full_ = data_cache_.get_size() >= *full_size_;
+  if (spare_size_)
+    is_nearly_full_ = data_cache_.get_size() + *spare_size_ >= data_cache_.get_capacity();
 }
 
 }  // namespace fenceline

@@ -64,6 +64,9 @@ class MemoryTier {
   /// Erases the bytes and the decoded form.
   void erase_extent(const Extent& extent);
 
+  /// See `MemoryCache::set_capacity_share`. Applies to rows and to table versions alike.
+  void set_capacity_share(double share);
+
   /// Whether a lookup in a table of `table_size` stored bytes should read only its matching rows.
   bool prefers_slices(std::uint64_t table_size = 0) const {
     return is_nearly_full_.load(std::memory_order_relaxed) || table_size > max_table_size_;
@@ -73,7 +76,7 @@ class MemoryTier {
   /// Whether a large scan should cache values that would take `table_size` bytes for its whole
   /// table. Otherwise they would displace those of lookups, and then each other before a reuse.
   bool admits_scan(std::uint64_t table_size) const {
-    return table_size <= data_cache_.get_capacity() / 4 * 3 || (full_size_ && !prefers_slices());
+    return table_size <= data_cache_.get_capacity() / 4 * 3 || (spare_size_ && !prefers_slices());
   }
 
  private:
@@ -107,8 +110,8 @@ class MemoryTier {
 
   MemoryCache data_cache_;
   MemoryCache catalog_cache_;
-  /// With SliceReads::kAuto, the size of `data_cache_` from which it is nearly full.
-  std::optional<std::size_t> full_size_;
+  /// With SliceReads::kAuto, the unused capacity of `data_cache_` at which it is nearly full.
+  std::optional<std::size_t> spare_size_;
   std::uint64_t max_table_size_;
   std::atomic<bool> is_nearly_full_;
   bool is_small_;

@@ -7,6 +7,7 @@
 
 #include "block_storage/manifest_section.h"
 #include "cache/chunk_reads.h"
+#include "cache/capacity_limiter.h"
 #include "cache/peer_server.h"
 #include "cache/row_group_reads.h"
 #include "catalog/fragment.h"
@@ -281,6 +282,8 @@ class Server {
     }
 
     cache_.emplace(*store_, &*network_, options_.cache);
+    spawn_task(control_loop_.get_executor(),
+               limit_cache_capacity(cache_->get_memory(), options_.cache));
     PeerHandlers handlers = {
         {PeerRequestKind::kExtent, std::bind_front(&ObjectCache::answer_extent_request, &*cache_)},
         {PeerRequestKind::kChunks,

@@ -23,6 +23,43 @@ void scan_entries(MemoryCache& cache, std::uint32_t first_index, std::uint32_t c
   for (std::uint32_t i = 0; i < count; ++i) access_entry(cache, first_index + i);
 }
 
+TEST(MemoryCache, capacity_share_evicts_and_limits_later_entries) {
+  MemoryCache cache(kCapacity);
+  scan_entries(cache, 0, 10'000);
+  const std::size_t full_size = cache.get_size();
+  cache.set_capacity_share(0.5);
+  EXPECT_EQ(cache.get_capacity(), kCapacity / 2);
+  EXPECT_LE(cache.get_size(), kCapacity / 2);
+  scan_entries(cache, 10'000, 10'000);
+  EXPECT_LE(cache.get_size(), kCapacity / 2);
+  EXPECT_GT(cache.get_size(), kCapacity * 0.45);
+  cache.set_capacity_share(1);
+  scan_entries(cache, 20'000, 10'000);
+  EXPECT_EQ(cache.get_size(), full_size);
+}
+
+TEST(MemoryCache, bounds_the_map_pages_that_its_table_versions_hold) {
+  constexpr std::size_t kPageSize = 8 << 10;
+  constexpr std::uint32_t kPagesPerVersion = 4;
+  MemoryCache cache(kCapacity);
+  std::vector<std::weak_ptr<const void>> all_pages;
+  for (std::uint32_t table = 0; table < 500; ++table) {
+    auto version = std::make_shared<std::vector<std::shared_ptr<const void>>>();
+    for (std::uint32_t index = 0; index < kPagesPerVersion; ++index) {
+      CacheKey key = make_key(static_cast<std::uint32_t>(all_pages.size()));
+      key.extent.object.kind = ObjectKind::kPartitionMapPage;
+      all_pages.push_back(version->emplace_back(std::make_shared<int>()));
+      cache.insert(key, version->back(), kPageSize, true);
+    }
+    cache.insert(make_key(table, 1), std::move(version), 100, true);
+    // Lookups use only the versions.
+    for (std::uint32_t other = 0; other <= table; ++other) cache.find(make_key(other, 1));
+  }
+  const auto freed_count = std::ranges::count_if(all_pages, &std::weak_ptr<const void>::expired);
+  EXPECT_LT((all_pages.size() - static_cast<std::size_t>(freed_count)) * kPageSize,
+            1.25 * kCapacity);
+}
+
 TEST(MemoryCache, erase_releases_value_and_allows_insert) {
   MemoryCache cache(kCapacity);
   scan_entries(cache, 0, 100);
