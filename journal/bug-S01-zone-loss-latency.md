@@ -1,8 +1,8 @@
 # S01: The loss of a zone raises latency and can refuse lookups
 
 - State: partly fixed
-- Test: `tests/cluster/test_request_quota.py::test_returning_candidate_stays_within_the_limit` (expected failure)
-- Known issue: When a zone fails during a partition job, single seconds have a p99 of 140 to 550 ms. When its candidate returns, that server's check of the store exceeds the request limit for about a second. No answer is wrong.
+- Test: `tests/cluster/test_request_quota.py::test_returning_candidate_stays_within_the_limit`
+- Known issue: When a zone fails during a partition job, single seconds have a p99 of 140 to 550 ms. No answer is wrong.
 
 **Found by** a model-run test of the main job.
 
@@ -17,7 +17,31 @@ see [failover](failover.md). Staged data has two copies too, and lookups borrow 
 
 `test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` covers the copies.
 
-**What remains.** The 2,200 PUTs of [B10](bug-B10-non-atomic-store.md) bypass the quota. At full size the store
-throttled 349 requests in the minute of one return, and none in five other returns. Pacing them would delay each candidate's start.
+**The returning candidate.** The 2,200 PUTs of [B10](bug-B10-non-atomic-store.md) bypassed the quota. At full size the store
+throttled 349 requests in the minute of one return, and none in five other returns.
 
-**Cost.** One more store request for each staged object, and twice its disk space.
+| Option | Outcome |
+|---|---|
+| A fixed share of the limit | Calculated: a busy cluster leaves 5%, at which every start takes 13 s. Any larger share exceeds the limit |
+| The class of background requests for each write | A write that waits for quota no longer races, which weakens the check |
+| A connection like the backup's | A primary of release 3 would take it for a backup, and report a false lag |
+| **The candidate joins first, and checks within its grant** | Built |
+
+Only the three initial rounds precede the join, so a missing permission or an ignored precondition still ends the start before anything is written.
+The candidate then follows the log, but does not watch or write `lease` until all rounds have passed. A round is admitted as a whole, and its
+wait for quota does not count towards the check's 5 s. Without a grant the check takes 3/4 of the limit, or a quarter of that after a 503, because
+the database may have no primary until it ends. In that case too, only the store's 503s can show that the replicas use the rest.
+
+| With a limit of 200 requests/s | Throttled before | After |
+|---|---|---|
+| A standby returns (`test_returning_candidate_stays_within_the_limit`) | 1,189 | 0 |
+| The only candidate returns, with S3's latency (`test_only_candidate_returns_within_the_limit`) | 11,450 | 0 |
+
+In virtual time, with a grant of 10 requests/s, 20 of 20 stores with a race window of 1 ms are refused (`store_checks_test.cpp`).
+`test_violation_in_a_late_round_precedes_any_write_of_the_lease` covers the order. The benchmark no longer delays the return of a candidate at a reduced scale.
+
+**What remains.** The latency after the loss of a zone, which is speed work. No test expects it to fail, because it shows only at full size.
+
+**Cost.** One more store request for each staged object, and twice its disk space. A candidate's start has 53 more requests, and waits up to 0.5 s for a grant if
+`lease` names another server. It lasts as long as its quota requires: 6 s under AddressSanitizer beside 40 replicas with a limit of 700, and by calculation up to 50 s in a
+cluster that is overloaded at the default limit. A store whose defect shows only in a later round can be left with a new `identity`.

@@ -26,6 +26,8 @@ constexpr double kSpareFill = 0.5;
 // reads of the log, which replace the stream, and for the takeover.
 constexpr double kFallbackReadShare = 0.7;
 constexpr PacedRates kFallbackPacedShares = {0.02, 0.02, 0.08, 0.01};
+/// Of the whole limit, for the one server that checks the store without a grant.
+constexpr double kFallbackStoreCheckShare = 0.75;
 /// A paced request then takes this many spare tokens, because other servers may be borrowing them.
 constexpr int kFallbackSpareCost = 3;
 /// For a server that has never had a grant.
@@ -87,11 +89,17 @@ double AdmissionController::get_total_rate(TimePoint now) {
   return std::reduce(quota_.paced_rates.begin(), quota_.paced_rates.end(), quota_.read_rate);
 }
 
+bool AdmissionController::has_grant(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  return now < expiry_time_;
+}
+
 void AdmissionController::advance_time(TimePoint now) {
   if (now <= time_) return;
   const Seconds elapsed = now - std::exchange(time_, now);
   reads_.add_time(elapsed.count());
   limit_.add_time(elapsed.count());
+  store_check_.add_time(elapsed.count());
   for (TokenBucket& bucket : paced_) bucket.add_time(elapsed.count());
   throttled_share_ *= std::exp(-elapsed / kThrottlingTimeConstant);
   if (throttling_interval_ &&
@@ -139,6 +147,9 @@ void AdmissionController::apply_quota(const StoreQuota& quota) {
                     std::max(quota.request_limit * kLimitBurstSeconds, kMinReadCapacity));
   for (const auto& [bucket, rate] : std::views::zip(paced_, quota.paced_rates))
     bucket.set_limits(rate * usable_share, std::max(rate * kPacedBurstSeconds, kMinPacedCapacity));
+  const double check_rate = kFallbackStoreCheckShare * configured_limit_ *
+                            (throttling_interval_ ? kThrottledPacedShare : 1);
+  store_check_.set_limits(check_rate, std::max(check_rate * kPacedBurstSeconds, kMinPacedCapacity));
 }
 
 StoreUsage AdmissionController::measure_usage(TimePoint now) {
@@ -212,8 +223,7 @@ bool AdmissionController::admit_paced_requests(PacedClass paced_class, int reque
   const bool has_own_token = paced_[paced_class].take_token();
   if (!has_own_token && !take_spare_token(kSpareFill)) return false;
   const int cost = has_own_token || time_ < expiry_time_ ? 1 : kFallbackSpareCost;
-  for (int count = 1; count < cost * request_count; ++count)
-    (has_own_token ? paced_[paced_class] : reads_).borrow_token();
+  (has_own_token ? paced_[paced_class] : reads_).remove_tokens(cost * request_count - 1);
   activity_.other_count += request_count;
   return true;
 }
@@ -251,6 +261,20 @@ bool AdmissionController::admit_log_pass(TimePoint now) {
   advance_time(now);
   if (!admit_paced_requests(kPacedLogRead, kLogPassRequestCount)) return false;
   prepaid_log_count_ = kLogPassRequestCount;
+  return true;
+}
+
+bool AdmissionController::admit_store_check(int request_count, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  advance_time(now);
+  if (time_ < expiry_time_) {
+    if (!admit_paced_requests(kPacedCollection, request_count)) return false;
+  } else {
+    if (!store_check_.take_token()) return false;
+    store_check_.remove_tokens(request_count - 1);
+    activity_.other_count += request_count;
+  }
+  prepaid_log_count_ += request_count;
   return true;
 }
 

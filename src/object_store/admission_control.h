@@ -35,6 +35,7 @@ class AdmissionController {
   void set_quota(const StoreQuota& quota, TimePoint now);
   /// Returns the requests per second of the quota that is in effect.
   double get_total_rate(TimePoint now);
+  bool has_grant(TimePoint now);
 
   StoreUsage measure_usage(TimePoint now);
   void record_response(bool is_throttled, TimePoint now);
@@ -49,6 +50,10 @@ class AdmissionController {
   /// Admits a statement's pass over the log, as a paced request. Its reads then have the class
   /// kLog, because the protocol shares that pass.
   [[nodiscard]] bool admit_log_pass(TimePoint now);
+  /// Admits `request_count` requests of `qualify_store` together. They then have the class kLog, so
+  /// that no racing write waits. With a grant they are paced requests. Without one they may use
+  /// most of the limit, because the database may have no primary until they end.
+  [[nodiscard]] bool admit_store_check(int request_count, TimePoint now);
   /// Admits the duplicate of a read on quota that this server's lookups have left.
   [[nodiscard]] bool admit_hedge(TimePoint now);
   /// Admits a further duplicate on quota that first duplicates have left too, and counts no demand.
@@ -80,6 +85,8 @@ class AdmissionController {
   bool limits_lookups_ = false;
   TokenBucket reads_;
   TokenBucket limit_;
+  /// Applies only without a grant.
+  TokenBucket store_check_;
   std::array<TokenBucket, kPacedClassCount> paced_;
 
   RateMeter lookup_demand_;
@@ -89,7 +96,7 @@ class AdmissionController {
   std::array<RateMeter, kPacedClassCount> paced_demands_;
   /// A direct-mapped table of the hashes of refused lookups. Empty until the first refusal.
   std::vector<std::size_t> refused_hashes_;
-  /// The requests of class kLog that `admit_log_pass` has already counted.
+  /// The requests of class kLog that `admit_log_pass` or `admit_store_check` has already counted.
   int prepaid_log_count_ = 0;
   StoreActivity activity_;
   TimePoint measurement_time_;

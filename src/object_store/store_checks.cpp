@@ -1,5 +1,6 @@
 #include "object_store/store_checks.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
@@ -22,6 +23,7 @@ constexpr std::size_t kInitialRoundCount = 3;
 // The rounds that follow the initial ones. See journal/store-client.md.
 constexpr std::size_t kRacerCount = 4;
 constexpr std::size_t kMaxRoundCount = 384;
+/// Excludes the waits for quota, so that a low quota does not weaken the check.
 constexpr Duration kMaxRacingTime = 5s;
 /// The shortest time between a store's check and its write that must be detected.
 constexpr Duration kRaceWindow = 1ms;
@@ -76,8 +78,8 @@ Task<Result<std::optional<EntityTag>>> write_probe(ObjectWriter& writer, std::st
 /// Races conditional writes on probe keys. A round is one race for each precondition, on one key.
 class PreconditionCheck {
  public:
-  PreconditionCheck(ObjectReader& reader, ObjectWriter& writer)
-      : reader_(reader), writer_(writer) {}
+  PreconditionCheck(ObjectReader& reader, ObjectWriter& writer, AdmissionController* admission)
+      : reader_(reader), writer_(writer), admission_(admission) {}
 
   /// Set once a race has had several winners.
   const std::optional<Error>& get_violation() const { return violation_; }
@@ -88,13 +90,10 @@ class PreconditionCheck {
   }
 
   Task<Status> run_all_rounds() {
-    const TimePoint start_time = Clock::now();
     CO_RETURN_IF_ERROR(co_await run_initial_rounds());
-    const auto concurrency =
-        std::clamp<std::size_t>((Clock::now() - start_time) / kDurationPerConcurrentRound,
-                                kMinConcurrency, kMaxConcurrency);
-    const Deadline deadline = make_deadline(kMaxRacingTime);
-    const auto start_round = [&](std::size_t) { return run_round_if_needed(deadline); };
+    const auto concurrency = std::clamp<std::size_t>(
+        initial_round_duration_ / kDurationPerConcurrentRound, kMinConcurrency, kMaxConcurrency);
+    const auto start_round = [&](std::size_t) { return run_round_if_needed(concurrency); };
     CO_RETURN_IF_ERROR(co_await run_concurrently(kMaxRoundCount, concurrency, start_round));
     if (!has_enough_races()) {
       spdlog::warn(
@@ -120,7 +119,21 @@ class PreconditionCheck {
     return std::ranges::min(expected_violation_counts_) >= kRequiredViolationCount;
   }
 
+  bool needs_further_round() const {
+    return !violation_ && !has_enough_races() && racing_time_ < kMaxRacingTime;
+  }
+
+  /// A round is admitted as a whole, because its writes must be sent at the same time.
+  bool admit_round(int request_count) {
+    return admission_ == nullptr || admission_->admit_store_check(request_count, Clock::now());
+  }
+
   Task<Status> run_initial_round() {
+    while (!admit_round(2 * kInitialRacerCount + 1))
+      co_await sleep_for(AdmissionController::kPacedRetryInterval);
+    const absl::Cleanup record_duration = [this, start_time = Clock::now()] {
+      initial_round_duration_ = std::max(initial_round_duration_, Clock::now() - start_time);
+    };
     const std::string key = keys_.emplace_back(generate_probe_key());
     WriteCondition condition{.must_be_absent = true};
     CO_RETURN_IF_ERROR(co_await run_initial_race(key, condition));
@@ -139,8 +152,13 @@ class PreconditionCheck {
         make_race_error(ErrorCode::kUnavailable, condition, 0, kInitialRacerCount));
   }
 
-  Task<Status> run_round_if_needed(Deadline deadline) {
-    if (has_enough_races() || Clock::now() >= deadline) co_return Status();
+  Task<Status> run_round_if_needed(std::size_t concurrency) {
+    while (needs_further_round() && !admit_round(2 * kRacerCount))
+      co_await sleep_for(AdmissionController::kPacedRetryInterval);
+    if (!needs_further_round()) co_return Status();
+    const absl::Cleanup record_duration = [this, concurrency, start_time = Clock::now()] {
+      racing_time_ += (Clock::now() - start_time) / static_cast<int>(concurrency);
+    };
     const std::string key = keys_.emplace_back(generate_probe_key());
     WriteCondition condition{.must_be_absent = true};
     CO_ASSIGN_OR_RETURN(const auto winner, co_await race_writes(key, condition, kRacerCount));
@@ -196,7 +214,12 @@ class PreconditionCheck {
 
   ObjectReader& reader_;
   ObjectWriter& writer_;
+  AdmissionController* admission_;
   std::vector<std::string> keys_;
+  /// The longest one.
+  Duration initial_round_duration_{};
+  /// How long the further rounds would have taken without a wait for quota.
+  Duration racing_time_{};
   /// For If-None-Match and If-Match, had the store a race window of `kRaceWindow`.
   std::array<double, 2> expected_violation_counts_{};
   std::optional<Error> violation_;
@@ -244,21 +267,24 @@ Task<Status> check_missing_key(ObjectReader& reader) {
 }
 
 Task<Status> check_conditional_writes(ObjectReader& reader, ObjectWriter& writer) {
-  PreconditionCheck check(reader, writer);
+  PreconditionCheck check(reader, writer, nullptr);
   const Status status = co_await check.run_initial_rounds();
   const Status deletion = co_await check.delete_probes();
   if (check.get_violation()) co_return std::unexpected(*check.get_violation());
   co_return status ? deletion : status;
 }
 
-Task<Status> qualify_store(ObjectReader& reader, ObjectWriter& writer) {
+Task<Status> qualify_store(ObjectReader& reader, ObjectWriter& writer,
+                           AdmissionController* admission, QualificationScope scope) {
   const Result<ObjectContent> refusal =
       co_await reader.read_object(std::string(kStoreRefusalKey), make_options());
   if (refusal) co_return make_refusal(refusal->bytes.get_view());
   if (refusal.error().code != ErrorCode::kNotFound) co_return std::unexpected(refusal.error());
 
-  PreconditionCheck check(reader, writer);
-  Status status = co_await check.run_all_rounds();
+  PreconditionCheck check(reader, writer, admission);
+  Task<Status> rounds =
+      scope == QualificationScope::kAllRounds ? check.run_all_rounds() : check.run_initial_rounds();
+  Status status = co_await std::move(rounds);
   if (const std::optional<Error>& violation = check.get_violation()) {
     co_await record_refusal(writer, violation->message);
     status = make_refusal(violation->message);

@@ -36,6 +36,8 @@ class TokenBucket {
   }
   /// Takes a token in any case, but lets the debt grow only to twice the capacity.
   void borrow_token() { token_count_ = std::max(token_count_ - 1, -2 * capacity_); }
+  /// Takes tokens in any case, without a bound on the debt.
+  void remove_tokens(int count) { token_count_ -= count; }
   void cancel_debt() { token_count_ = std::max(token_count_, 0.0); }
 
  private:

@@ -213,6 +213,17 @@ void ProtocolNode::follow_lease_holder(const EffectResult& result) {
   if (may_follow && !lease->is_released()) observer_.follow_primary(lease->primary_address());
 }
 
+void ProtocolNode::accept_store() {
+  options_.is_store_accepted = true;
+  watch_lease_if_eligible();
+}
+
+/// A candidate writes nothing before the audit and the check of the store have passed.
+void ProtocolNode::watch_lease_if_eligible() {
+  if (is_caught_up_ && options_.is_candidate && options_.is_store_accepted && !lease_)
+    lease_.emplace(queue_, options_, log_, stream_verifier_);
+}
+
 void ProtocolNode::poll_store() {
   const auto wait_for_next_poll = [this] {
     effects_.start_timer(std::max<Duration>(kMinPollInterval, kPollIntervalPerServer *
@@ -241,9 +252,7 @@ void ProtocolNode::poll_store() {
                          kSlotReadIntervalPerServer * static_cast<int>(slot_count * server_count_);
     read_status_ = status;
     is_caught_up_ |= status.has_value();
-    // A candidate writes nothing before the audit has passed.
-    if (is_caught_up_ && options_.is_candidate && !lease_)
-      lease_.emplace(queue_, options_, log_, stream_verifier_);
+    watch_lease_if_eligible();
     wait_for_next_poll();
   };
   const auto listing_delay =

@@ -57,7 +57,7 @@ class ProtocolNode final : private LogObserver {
   }
   bool is_takeover_refused() const { return lease_ && lease_->is_takeover_refused(); }
 
-  /// Null unless this server is a candidate, and has read the log.
+  /// Null unless this server is a candidate, has read the log, and has accepted the store.
   LeaseKeeper* get_lease() { return lease_ ? &*lease_ : nullptr; }
 
   /// See `LeaseKeeper::confirm_unknown_outcomes`. This server must have had a term.
@@ -73,6 +73,8 @@ class ProtocolNode final : private LogObserver {
   void step_down() { is_stepping_down_ = term_ != nullptr; }
   /// Ends the commit timeout of each undecided commit now. Returns whether there is one.
   bool expire_commits();
+  /// Lets a candidate compete for the lease, once the store has passed its check.
+  void accept_store();
   /// Begins no further term. The current one continues.
   void withdraw_candidacy() { has_withdrawn_ = true; }
   bool is_stepping_down() const {
@@ -91,6 +93,7 @@ class ProtocolNode final : private LogObserver {
 
   /// Asserts what holds between any two events.
   void check_invariants();
+  void watch_lease_if_eligible();
   void poll_store();
   void follow_lease_holder(const EffectResult& result);
   void take_over(Epoch epoch);

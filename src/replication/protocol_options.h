@@ -28,6 +28,8 @@ struct ProtocolOptions {
   std::uint64_t store_path_hash = 0;
   StoreRelation store_relation = StoreRelation::kUnknown;
   bool is_candidate = false;
+  /// While this is false, a candidate only follows. See `ProtocolNode::accept_store`.
+  bool is_store_accepted = true;
   Duration lease_period = std::chrono::seconds(2);
   /// A commit that is undecided for this long fails.
   Duration commit_timeout = std::chrono::seconds(30);

@@ -471,6 +471,10 @@ Task<bool> ReplicationNode::expire_commits() {
   co_return co_await has_commits.wait();
 }
 
+void ReplicationNode::accept_store() {
+  post_event([this] { node_->accept_store(); });
+}
+
 void ReplicationNode::withdraw_candidacy() {
   post_event([this] { node_->withdraw_candidacy(); });
 }

@@ -68,6 +68,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
 
   /// Finishes the pending commits and releases the lease, if this server is the primary.
   Task<> step_down(Deadline deadline);
+  /// See `ProtocolNode::accept_store`.
+  void accept_store();
   /// Keeps this server from becoming the primary from now on.
   void withdraw_candidacy();
   /// After `withdraw_candidacy` and `step_down`, lets the other servers learn of this one's stop.

@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "block_storage/manifest_section.h"
-#include "cache/chunk_reads.h"
 #include "cache/capacity_limiter.h"
+#include "cache/chunk_reads.h"
 #include "cache/peer_server.h"
 #include "cache/row_group_reads.h"
 #include "catalog/fragment.h"
@@ -128,6 +128,7 @@ class Server {
     create_services(identity.incarnation);
     RETURN_IF_ERROR(retry_step(
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
+    if (writer_ != nullptr) RETURN_IF_ERROR(complete_store_check());
     if (identity.has_earlier_format) RETURN_IF_ERROR(exclude_earlier_release());
     if (filler_) filler_->start_filling();
     cache_eraser_.emplace(*catalog_, cache_->get_local_reader().get_disk(),
@@ -233,8 +234,28 @@ class Server {
     RETURN_IF_ERROR(retry_step("reach the store", [&] { return check_missing_key(*store_); }));
     if (!options_.replication.protocol.is_candidate) return {};
     writer_ = store_.get();
-    RETURN_IF_ERROR(
-        retry_step("check the store", [&] { return qualify_store(*store_, *writer_); }));
+    return check_store(QualificationScope::kInitialRounds);
+  }
+
+  Status check_store(QualificationScope scope) {
+    return retry_step("check the store",
+                      [&] { return qualify_store(*store_, *writer_, &admission_, scope); });
+  }
+
+  /// The further rounds take thousands of requests, so the candidate runs them as a follower,
+  /// within the primary's grant.
+  Status complete_store_check() {
+    // The holder of the lease may be down, so the wait is short.
+    const Deadline deadline = make_deadline(AdmissionController::kGrantLifetime);
+    while (!replication_->get_primary_address().empty() && !admission_.has_grant(Clock::now()) &&
+           Clock::now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+    }
+    if (Status status = check_store(QualificationScope::kAllRounds); !status) {
+      announce_early_stop();
+      return status;
+    }
+    replication_->accept_store();
     spawn_task(control_loop_.get_executor(), delete_abandoned_probes(*writer_));
     return {};
   }
@@ -264,6 +285,7 @@ class Server {
     ASSIGN_OR_RETURN(const std::uint16_t port, network_->listen(options_.peer_address));
     ReplicationOptions options = options_.replication;
     options.protocol.writer_id = load_big_endian<std::uint64_t>(generate_random_bytes(8).data());
+    options.protocol.is_store_accepted = false;
     ASSIGN_OR_RETURN(const StoreLocation location, parse_store_url(options_.store.store_url));
     options.protocol.store_location_hash =
         compute_checksum(

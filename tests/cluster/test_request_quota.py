@@ -88,9 +88,6 @@ def test_latest_reads_stay_within_the_limit(cluster):
     assert request_count <= REQUEST_LIMIT * (time.monotonic() - start_time + 1)
 
 
-@pytest.mark.xfail(
-    reason="S01: its store check ignores the limit", raises=AssertionError, strict=False
-)
 def test_returning_candidate_stays_within_the_limit(start_cluster):
     cluster = start_cluster(*OPTIONS, replicas=0, standbys=1)
     cluster.send_signal("candidate-2")
@@ -98,3 +95,14 @@ def test_returning_candidate_stays_within_the_limit(start_cluster):
     cluster.start_node("candidate-2")
     cluster.store.set_request_limit(0)
     assert cluster.store.get_statistics()["throttled"] == 0
+
+
+def test_only_candidate_returns_within_the_limit(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    cluster.send_signal("candidate-1")
+    cluster.store.set_profile("s3")
+    cluster.store.set_request_limit(REQUEST_LIMIT)
+    cluster.start_node("candidate-1")
+    cluster.store.set_request_limit(0)
+    assert cluster.store.get_statistics()["throttled"] == 0
+    assert cluster.wait_for_primary() == "candidate-1"

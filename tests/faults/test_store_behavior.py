@@ -49,6 +49,19 @@ def test_refusal_of_a_non_atomic_store_stands_until_it_is_deleted(start_workload
     candidate.restart()
 
 
+@pytest.mark.parametrize("primary_count", [0, 1])
+def test_violation_in_a_late_round_precedes_any_write_of_the_lease(start_workload, primary_count):
+    deployment = start_workload(candidates=primary_count, replicas=0).cluster
+    candidate = deployment.add_server("candidate")
+    selection = {"method": "PUT", "access_key": candidate.name}
+    # The candidate has joined the cluster by then. The check has at least 350 writes.
+    deployment.store.add_fault("ignore_preconditions", key="*/probes/*", skip=250, **selection)
+    lease_writes = deployment.store.add_fault("hold_before", key="*/lease", **selection)
+    assert "atomically" in read_refusal(candidate)
+    assert "store-refusal" in deployment.list_keys()
+    assert deployment.store.get_fault(lease_writes)["matched"] == 0
+
+
 @pytest.mark.parametrize(
     ("action", "key"),
     [("hold_before", "*.parquet"), ("hold_before", LOG_KEYS), ("hold_after", LOG_KEYS)],

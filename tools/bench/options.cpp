@@ -74,7 +74,6 @@ void scale_load(double scale, BenchmarkOptions& options) {
        {&options.rate, &month_end.peak_rate, &month_end.correction_rate, &month_end.report_rate})
     *rate *= scale;
   for (double& rate : options.step_rates) rate *= scale;
-  options.zone_fault.delays_candidates = scale < 1;
   options.store_request_limit = std::lround(kStoreRequestLimit * scale);
 }
 

@@ -67,8 +67,7 @@ Status ZoneFault::start_outage(const std::string& port) {
   for (const LocalServer& server : cluster_.local_servers) {
     if (server.zone != primary->zone) continue;
     kill(server.process_id, options_.kind == "freeze" ? SIGSTOP : SIGKILL);
-    const bool is_delayed = options_.delays_candidates && server.replica_number == 0;
-    (is_delayed ? delayed_servers_ : servers).push_back(server);
+    servers.push_back(server);
     if (server.replica_number > 0) outage_->replica_numbers.push_back(server.replica_number);
   }
   thread_ = std::jthread([this, servers](const std::stop_token& stop_token) {
@@ -103,7 +102,6 @@ void ZoneFault::restart_servers(const std::vector<LocalServer>& servers) {
 
 std::optional<ZoneOutage> ZoneFault::end_outage() {
   thread_ = {};
-  restart_servers(std::exchange(delayed_servers_, {}));
   return outage_;
 }
 

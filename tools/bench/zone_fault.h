@@ -15,9 +15,6 @@ struct ZoneFaultOptions {
   /// kill or freeze; empty for no fault.
   std::string kind;
   double outage_seconds = 30;
-  /// If true, the zone's candidates return only in `end_outage`. Each makes about 2,200 store
-  /// requests at its start, which a reduced request limit has no room for.
-  bool delays_candidates = false;
 };
 
 struct ZoneOutage {
@@ -57,7 +54,6 @@ class ZoneFault {
   std::optional<ZoneOutage> outage_;
   /// The cluster's `fenceline`, which may be another build than the one beside this program.
   std::filesystem::path program_;
-  std::vector<LocalServer> delayed_servers_;
   std::atomic<bool> has_returned_ = false;
   std::jthread thread_;
 };

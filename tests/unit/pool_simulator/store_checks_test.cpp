@@ -43,9 +43,11 @@ class SimulatedWriter final : public ObjectWriter {
 
   /// The writes that took effect although their precondition was false.
   std::size_t get_violation_count() const { return violation_count_; }
+  std::size_t get_write_count() const { return write_count_; }
 
   Task<Result<EntityTag>> write_object(std::string key, SharedBytes bytes, WriteCondition condition,
                                        RequestOptions) override {
+    ++write_count_;
     co_await sleep_for(behavior_.has_s3_latency ? draw_s3_latency()
                                                 : scheduler_.draw_duration(kMaxLatency));
     if (scheduler_.draw_chance(behavior_.error_rate / 2))
@@ -95,6 +97,7 @@ class SimulatedWriter final : public ObjectWriter {
   simulator::Scheduler& scheduler_;
   const StoreBehavior behavior_;
   std::size_t violation_count_ = 0;
+  std::size_t write_count_ = 0;
 };
 
 struct CheckResult {
@@ -226,6 +229,62 @@ TEST(store_qualification, accepts_a_correct_store_with_s3_latency_within_two_sec
     expect_ok(simulate_qualification(seed, store, {.has_s3_latency = true}, &duration));
     EXPECT_LT(duration, 2s);
     EXPECT_TRUE(expect_ok(run_to_completion(store.list_objects("", "", {}))).empty());
+  }
+}
+
+constexpr double kRequestLimit = 200;
+
+/// With `has_primary`, the primary grants a twentieth of the limit, as under full load.
+Task<> run_paced_qualification(simulator::Scheduler& scheduler, StoreBehavior behavior,
+                               bool has_primary, Status& status, double& write_rate) {
+  MemoryObjectStore store;
+  SimulatedWriter writer(store, scheduler, behavior);
+  AdmissionController admission(kRequestLimit);
+  StoreQuota quota{.request_limit = kRequestLimit, .server_count = 40, .is_overloaded = true};
+  quota.paced_rates[kPacedCollection] = kRequestLimit / 20;
+  bool has_ended = false;
+  const TimePoint start_time = Clock::now();
+  const auto renew_grants = [&]() -> Task<Status> {
+    for (; has_primary && !has_ended; co_await sleep_for(100ms))
+      admission.set_quota(quota, Clock::now());
+    co_return Status();
+  };
+  const auto check_store = [&]() -> Task<Status> {
+    const Status result = co_await qualify_store(store, writer, &admission);
+    has_ended = true;
+    co_return result;
+  };
+  const auto start_task = [&](std::size_t index) {
+    return index == 0 ? renew_grants() : check_store();
+  };
+  status = co_await run_concurrently(2, 2, start_task);
+  write_rate = static_cast<double>(writer.get_write_count()) /
+               std::chrono::duration<double>(Clock::now() - start_time).count();
+}
+
+TEST(store_qualification, stays_within_its_quota) {
+  for (const bool has_primary : {false, true}) {
+    Status status;
+    double write_rate = 0;
+    run_simulation(1, [&](simulator::Scheduler& scheduler) {
+      return run_paced_qualification(scheduler, {.has_s3_latency = true}, has_primary, status,
+                                     write_rate);
+    });
+    expect_ok(status);
+    const double quota = kRequestLimit * (has_primary ? 0.05 : 0.75);
+    EXPECT_NEAR(write_rate, quota, 0.1 * quota);
+  }
+}
+
+TEST(store_qualification, refuses_a_race_window_of_one_millisecond_within_a_low_quota) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Status status;
+    double write_rate = 0;
+    run_simulation(seed, [&](simulator::Scheduler& scheduler) {
+      const StoreBehavior behavior{kPreconditions[seed % 2], 1ms, 0, true};
+      return run_paced_qualification(scheduler, behavior, true, status, write_rate);
+    });
+    ASSERT_EQ(get_error_code(status), ErrorCode::kObjectNotInPrerequisiteState) << "seed=" << seed;
   }
 }
 
