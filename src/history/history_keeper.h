@@ -9,6 +9,7 @@
 #include "catalog/catalog.h"
 #include "common/event.h"
 #include "history/purge_request.h"
+#include "log/garbage_queue.h"
 #include "replication/commit_log.h"
 #include "replication/replication_status.h"
 
@@ -25,6 +26,8 @@ struct HistoryOptions {
   std::function<absl::Time()> read_wall_clock;
   /// Commits a version of the table without merged index segments.
   std::function<Task<Status>(TableEntry)> drop_merged_segments;
+  /// Optional. Without it, the search for orphans also returns the queued garbage.
+  std::function<Task<GarbageQueue>()> fetch_garbage_queue;
 };
 
 /// Runs the steps of history_step.h, one at a time, while this server is the primary. It keeps no
@@ -56,8 +59,9 @@ class HistoryKeeper {
   Task<Status> run_due_steps();
   /// Drops merged segments, and changes nothing else.
   Task<Result<PurgePlan>> prepare_purge(const PurgeRequest& request);
-  /// No reference shows whose rows an orphan has, so each purge takes all.
-  Task<Status> add_orphans(PurgePlan& plan, TransactionId end);
+  /// No reference shows whose rows an orphan has, so each purge takes all. Returns whether no
+  /// later purge needs to search.
+  Task<Result<bool>> add_orphans(PurgePlan& plan, TransactionId end);
   Task<Result<PurgeReport>> run_purge(const PurgeRequest& request);
   /// Logs `step` with the first part of `garbage`, and removes that part.
   Task<Status> commit_purge_step(HistoryStep step, std::span<const Garbage>& garbage);

@@ -3,7 +3,15 @@
 import re
 
 import pytest
-from support.backup import Backup, commit_script, copy_objects, omit_key, parse_report, read_objects
+from support.backup import (
+    Backup,
+    commit_script,
+    copy_objects,
+    omit_key,
+    parse_report,
+    read_objects,
+    write_objects,
+)
 from support.statements import expect_error
 from support.waiting import wait_until
 
@@ -70,6 +78,48 @@ def test_sequences_refuse_values_after_the_loss_of_their_counters(start_cluster)
     parse_report(back_up(cluster, database).run_offline_command("reincarnate"))
 
 
+def test_tables_are_restored_after_the_loss_of_the_counters(start_cluster):
+    cluster = start_cluster(HISTORY, replicas=0)
+    tables = ["restarted", "set_back", "unset", "dropped", "recreated"]
+    with cluster.connect() as writer:
+        writer.execute("CREATE SEQUENCE receipts")
+        for table in tables:
+            writer.execute(f"CREATE TABLE {table} (id serial PRIMARY KEY)")
+            lsn = commit_script(writer, f"INSERT INTO {table} VALUES (DEFAULT), (DEFAULT)")
+        writer.execute("TRUNCATE restarted, set_back, unset; DROP TABLE dropped, recreated")
+        writer.execute("SELECT nextval('receipts')")
+    objects = copy_database(cluster)
+    database = copy_objects(
+        cluster, "copy", omit_key(objects, list_blocks(objects, "counter_id")[-1])
+    )
+    accept_newest_point(database)
+    with database.connect("candidate", HISTORY) as connection:
+
+        def insert_row(table):
+            return connection.execute(f"INSERT INTO {table} DEFAULT VALUES RETURNING id").fetchone()
+
+        def restore_table(table, clause=""):
+            connection.execute(f"RESTORE TABLE {table} FOR SYSTEM_VERSION AS OF {lsn} {clause}")
+
+        connection.execute("ALTER SEQUENCE restarted_id_seq RESTART WITH 1000")
+        connection.execute("SELECT setval('set_back_id_seq', 1, false)")
+        connection.execute("CREATE TABLE recreated (id serial)")
+        restore_table("restarted", "INTO restarted_clone")
+        restore_table("unset", "INTO unset_clone")
+        for table in tables:
+            restore_table(table)
+            assert connection.execute(f"TABLE {table} ORDER BY id").fetchall() == [(1,), (2,)]
+        assert insert_row("restarted") == insert_row("restarted_clone") == (1000,)
+        assert insert_row("set_back") > (2,)
+        for table in ("unset_clone", "unset", "dropped", "recreated"):
+            with expect_error("55000"):
+                insert_row(table)
+            connection.execute(f"SELECT setval('{table}_id_seq', 70)")
+            assert insert_row(table) == (71,)
+        restore_table("dropped")
+        assert insert_row("dropped") > (71,)
+
+
 def test_option_of_a_point_accepts_no_further_loss_of_history(start_cluster):
     cluster = start_cluster(HISTORY, replicas=0)
     with cluster.connect() as writer:
@@ -102,6 +152,25 @@ def test_recovered_database_is_verified_and_backed_up_at_once(start_cluster, suf
     backup = back_up(cluster, database)
     assert parse_report(backup.run_offline_command("verify"))["lsn"] == lsn
     assert parse_report(backup.run_offline_command("reincarnate"))["lsn"] == lsn
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".manifest"])
+def test_object_that_returns_to_the_source_reaches_the_backup(start_cluster, suffix):
+    cluster = start_cluster(HISTORY, replicas=0)
+    with cluster.connect() as writer:
+        writer.execute(
+            "CREATE TABLE lines AS SELECT n, md5(n::text) FROM generate_series(1, 100000) n"
+        )
+    objects = copy_database(cluster)
+    lost_key = max(key for key in objects if key.endswith(suffix))
+    database = copy_objects(cluster, "copy", objects | {lost_key: b"damaged"})
+    accept_newest_point(database)
+    backup = back_up(cluster, database)
+    parse_report(backup.run_backup())
+    assert backup.list_keys(lost_key) == []
+    write_objects(database, {lost_key: objects[lost_key]})
+    parse_report(backup.run_backup())
+    parse_report(backup.run_offline_command("verify"))
 
 
 @pytest.mark.uninstrumented("merges the indexes of 120,000 rows")

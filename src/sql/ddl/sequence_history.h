@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "catalog/catalog_snapshot.h"
@@ -14,18 +15,35 @@ namespace fenceline::ddl {
 class SequenceHistory {
  public:
   /// Reads the commits after `past_snapshot`, which must outlive the result, for `sequences`.
+  /// `tables` are those whose rows have their values.
   static Task<Result<SequenceHistory>> load_changes(const StatementContext& context,
                                                     const CatalogSnapshot& past_snapshot,
-                                                    std::span<const TableEntry> sequences);
+                                                    std::span<const TableEntry> sequences,
+                                                    std::set<TableId> tables);
 
   /// Returns the first value of `target` after all that `sources` have returned, and the dropped
-  /// sequences of their names. It ignores the present position of the counter of `target`, and
-  /// returns nothing if there is no other. The value can exceed the limit of `target`.
+  /// sequences that have taken the name of a dropped source. It ignores the present position of the
+  /// counter of `target`, and returns nothing if there is no other. The value can exceed the limit
+  /// of `target`.
   Task<Result<std::optional<Int128>>> find_unused_value(const StatementContext& context,
                                                         const SequenceDefinition& target,
                                                         std::span<const TableEntry> sources) const;
 
+  /// Returns the last counter of one of `sources`, if its position is lost. No value is known to
+  /// follow that source, so `find_unused_value` ignores it.
+  Task<Result<std::optional<std::string>>> find_lost_counter(
+      const StatementContext& context, std::span<const TableEntry> sources) const;
+
  private:
+  /// A position from which setval() has moved a counter.
+  struct FormerPosition {
+    SequencePosition position;
+    /// The preceding setval() had chosen it, and no nextval() has followed.
+    bool is_set = false;
+    /// The tables had been written by then, so they can have explicit values up to it.
+    bool follows_writes = false;
+  };
+
   explicit SequenceHistory(const CatalogSnapshot& past_snapshot) : past_snapshot_(&past_snapshot) {}
 
   /// Returns a definition for each counter ID.
@@ -34,11 +52,19 @@ class SequenceHistory {
 
   const CatalogSnapshot* past_snapshot_;
   std::vector<TableEntry> replaced_entries_;
-  /// By counter ID: the positions from which setval() has moved back.
-  std::multimap<std::string, SequencePosition> rewinds_;
-  /// Release 3 recorded none of those.
+  /// By counter ID.
+  std::multimap<std::string, FormerPosition> former_positions_;
+  /// Release 3 recorded none of those, and a recovery point can drop all positions.
   bool has_unrecorded_rewinds_ = false;
 };
+
+/// The owner of a copy can move or drop it. So a restore relies only on a copy of the current user,
+/// of a superuser, or of the owner of `original`.
+bool is_trusted_copy(const StatementContext& context, const TableDefinition& copy,
+                     const TableDefinition& original);
+
+/// Turns the error of a counter that a recovery point has lost into an empty result.
+Result<std::optional<SequencePosition>> accept_lost_position(Result<SequencePosition> position);
 
 /// The value that `sequence` returns after `position`, unless that exceeds its limit.
 Int128 get_next_value(const SequenceDefinition& sequence, SequencePosition position);

@@ -1,5 +1,7 @@
 #include "sql/ddl/sequence_restore.h"
 
+#include <variant>
+
 #include "catalog/catalog.h"
 #include "common/cryptography.h"
 #include "sql/ddl/sequence_history.h"
@@ -7,6 +9,7 @@
 #include "sql/query/name_resolution.h"
 #include "sql/query/privileges.h"
 #include "sql/query/sequence_access.h"
+#include "sql/query/system_definition.h"
 #include "sql/query/table_locking.h"
 
 namespace fenceline::ddl {
@@ -49,8 +52,17 @@ std::vector<TableEntry> list_default_sequences(const StatementContext& context,
   return entries;
 }
 
+/// The next value of a sequence, or the lost counter whose unknown values it has to follow.
+using RestartPosition = std::variant<Int128, std::string>;
+
 /// Gives `sequence` a counter of its own, so that a rollback returns to the former one.
-Status restart_counter(SequenceDefinition& sequence, Int128 value, std::string_view name) {
+Status restart_counter(SequenceDefinition& sequence, const RestartPosition& position,
+                       std::string_view name) {
+  if (const auto* lost_id = std::get_if<std::string>(&position)) {
+    sequence.counter_id = make_lost_counter_id(*lost_id);
+    return {};
+  }
+  const Int128 value = std::get<Int128>(position);
   if (value != static_cast<std::int64_t>(value)) {
     return make_error(ErrorCode::kSequenceLimitExceeded,
                       "cannot restore sequence \"{}\": it has reached the limit of bigint", name);
@@ -63,11 +75,9 @@ Status restart_counter(SequenceDefinition& sequence, Int128 value, std::string_v
 /// Returns nothing if `relation` is past the values of `sources`, the last of which is itself. For
 /// a sequence that `table` does not own, the user needs the privilege of setval(), or that of
 /// nextval() to skip only its own former values.
-Task<Result<std::optional<Int128>>> find_restart_value(const StatementContext& context,
-                                                       const SequenceHistory& history,
-                                                       TableId table,
-                                                       const TableDefinition& relation,
-                                                       std::span<const TableEntry> sources) {
+Task<Result<std::optional<RestartPosition>>> find_restart_value(
+    const StatementContext& context, const SequenceHistory& history, TableId table,
+    const TableDefinition& relation, std::span<const TableEntry> sources) {
   if (!relation.sequence) co_return std::nullopt;
   const SequenceDefinition& sequence = *relation.sequence;
   const std::uint8_t privileges = get_privileges(*context.authorization, relation);
@@ -75,11 +85,20 @@ Task<Result<std::optional<Int128>>> find_restart_value(const StatementContext& c
     if ((privileges & kUsagePrivilege) == 0) co_return std::nullopt;
     sources = sources.last(1);
   }
+  // The operator has positioned a copy after the values of its original.
+  std::vector<TableEntry> others(sources.begin(), sources.end() - 1);
+  std::erase_if(others, [&](const TableEntry& entry) {
+    return entry.id == sequence.original_id || entry.id == sources.back().id;
+  });
+  CO_ASSIGN_OR_RETURN(const auto lost_id, co_await history.find_lost_counter(context, others));
+  if (lost_id) co_return *lost_id;
   CO_ASSIGN_OR_RETURN(const auto value,
                       co_await history.find_unused_value(context, sequence, sources));
   if (!value) co_return std::nullopt;
-  CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await read_position(context, sequence));
-  if (precedes_value(sequence, get_next_value(sequence, position), *value)) co_return value;
+  CO_ASSIGN_OR_RETURN(const auto position,
+                      accept_lost_position(co_await read_position(context, sequence)));
+  if (position && precedes_value(sequence, get_next_value(sequence, *position), *value))
+    co_return *value;
   co_return std::nullopt;
 }
 
@@ -135,14 +154,28 @@ class SequenceRestore {
       if (!sequence.is_owned) kept_sequences.push_back(*same);
       unassigned_.erase(same);
     }
-    CO_ASSIGN_OR_RETURN(const SequenceHistory history,
-                        co_await SequenceHistory::load_changes(context_, past_snapshot_, entries));
+    const std::set tables{table_.get_id(), past_.entry.id};
+    CO_ASSIGN_OR_RETURN(
+        const SequenceHistory history,
+        co_await SequenceHistory::load_changes(context_, past_snapshot_, entries, tables));
     std::map<std::string, std::string> new_names;
     for (const PastSequence& sequence : sequences) {
-      CO_ASSIGN_OR_RETURN(const QualifiedName name, co_await restore_sequence(sequence, history));
-      new_names[quote_qualified_name(sequence.relation.entry.name)] = quote_qualified_name(name);
+      CO_ASSIGN_OR_RETURN(const auto name, co_await restore_sequence(sequence, history));
+      new_names[quote_qualified_name(sequence.relation.entry.name)] =
+          name.transform(quote_qualified_name).value_or("");
     }
+    const auto is_omitted = [&](const std::string& name) {
+      return new_names.contains(name) && new_names.at(name).empty();
+    };
     for (ColumnDefinition& column : table_.edit_definition().columns) {
+      if (std::ranges::any_of(list_sequence_names(column.default_expression), is_omitted)) {
+        environment_.notices.push_back(
+            {.message =
+                 fmt::format("the default of column \"{}\" is not restored, because you had no "
+                             "privilege on its dropped sequence",
+                             column.name)});
+        column.default_expression.clear();
+      }
       column.default_expression =
           replace_sequence_names(column.default_expression, [&](const std::string& name) {
             return new_names.contains(name) ? new_names.at(name) : name;
@@ -196,16 +229,52 @@ class SequenceRestore {
     return sources;
   }
 
-  /// Returns the name of the sequence that stands for `sequence` from now on.
-  Task<Result<QualifiedName>> restore_sequence(const PastSequence& sequence,
-                                               const SequenceHistory& history) {
+  /// Returns the name of the sequence that stands for `sequence` from now on. Returns nothing if it
+  /// needs a copy, which would reveal its position to a user without a privilege on it.
+  Task<Result<std::optional<QualifiedName>>> restore_sequence(const PastSequence& sequence,
+                                                              const SequenceHistory& history) {
     CO_ASSIGN_OR_RETURN(const auto successor, co_await lock_successor(sequence));
-    if (!successor) co_return co_await copy_sequence(sequence, history);
-    if (sequence.is_owned) CO_RETURN_IF_ERROR(co_await adopt_sequence(*successor, sequence));
-    const std::vector<TableEntry> sources{sequence.relation.entry};
+    if (!successor) {
+      if (!sequence.is_owned &&
+          get_privileges(*context_.authorization, *sequence.relation.version->definition) == 0)
+        co_return std::nullopt;
+      CO_ASSIGN_OR_RETURN(QualifiedName name, co_await copy_sequence(sequence, history));
+      co_return name;
+    }
+    std::vector<TableEntry> sources{sequence.relation.entry};
+    if (sequence.is_owned) {
+      CO_RETURN_IF_ERROR(co_await adopt_sequence(*successor, sequence));
+    } else if (successor->entry.id != sequence.relation.entry.id) {
+      CO_RETURN_IF_ERROR(co_await mark_as_copy(*successor, sequence));
+      sources = list_sources(sequence);
+    }
     CO_RETURN_IF_ERROR(co_await skip_used_values(environment_, history, table_.get_id(),
                                                  successor->entry.id, sources));
     co_return successor->entry.name;
+  }
+
+  /// Lets the other tables that shared `sequence` find `successor`.
+  Task<Status> mark_as_copy(const TableState& successor, const PastSequence& sequence) {
+    const auto can_mark = [&](const TableState& relation) {
+      return get_sequence(relation).original_id == TableId() &&
+             check_privileges(*context_.authorization, *relation.version->definition, "",
+                              kOwnership);
+    };
+    if (!can_mark(successor)) co_return Status();
+    CO_ASSIGN_OR_RETURN(const auto locked,
+                        co_await lock_relation_by_id(context_, successor.entry.id));
+    if (!locked || !can_mark(*locked)) co_return Status();
+    TableEditor editor(environment_.get_transaction(), *locked);
+    editor.edit_definition().sequence.value().original_id = get_original_id(sequence.relation);
+    editor.finish();
+    co_return Status();
+  }
+
+  /// Whether the table can become the owner of `copy`.
+  bool can_adopt_copy(const TableEntry& entry, const TableDefinition& copy) const {
+    return copy.sequence.value().owning_table == TableId() &&
+           entry.name.schema == table_.get_name().schema &&
+           check_privileges(*context_.authorization, copy, "", kOwnership);
   }
 
   /// Returns nothing if the table needs a copy. The lock keeps the name until the commit.
@@ -223,7 +292,8 @@ class SequenceRestore {
     const TableId original_id = get_original_id(sequence.relation);
     const RelationFilter is_copy = [&](const TableDefinition& relation) {
       return relation.sequence && relation.sequence->original_id == original_id &&
-             (!sequence.is_owned || relation.sequence->owning_table == TableId());
+             (relation.owner == table_.get_definition().owner ||
+              is_trusted_copy(context_, relation, *sequence.relation.version->definition));
     };
     CO_ASSIGN_OR_RETURN(std::set<TableId> candidates, co_await find_relations(context_, is_copy));
     if (!sequence.is_owned) {
@@ -231,11 +301,17 @@ class SequenceRestore {
         candidates = {*copy};
       // The column may have got a new sequence in its place.
       const std::vector<TableEntry> sources = list_sources(sequence);
-      if (sources.size() == 2 && past_snapshot_.find_table(sources.front().id) == nullptr)
+      if (sources.size() == 2 && past_snapshot_.find_table(sources.front().id) == nullptr &&
+          (candidates.empty() || candidates.contains(sources.front().id))) {
         candidates = {sources.front().id};
+      }
     }
-    if (candidates.empty()) co_return std::nullopt;
-    co_return co_await lock_relation_by_id(context_, *candidates.begin(), kRowChangeLock);
+    for (const TableId id : candidates) {
+      CO_ASSIGN_OR_RETURN(auto copy, co_await lock_relation_by_id(context_, id, kRowChangeLock));
+      if (copy && (!sequence.is_owned || can_adopt_copy(copy->entry, *copy->version->definition)))
+        co_return copy;
+    }
+    co_return std::nullopt;
   }
 
   /// A copy by release 3 has only the names of the sequence and of its owning table.
@@ -250,7 +326,8 @@ class SequenceRestore {
     // `find_relations` has loaded it.
     const auto version = find_loaded_version(context_, *copy);
     if (!version || !version->definition->sequence ||
-        version->definition->sequence->owning_table != table->id) {
+        version->definition->sequence->owning_table != table->id ||
+        !is_trusted_copy(context_, *version->definition, *sequence.relation.version->definition)) {
       return std::nullopt;
     }
     return copy->id;
@@ -275,11 +352,8 @@ class SequenceRestore {
   Task<Status> adopt_sequence(const TableState& successor, const PastSequence& sequence) {
     const bool is_copy = successor.entry.id != sequence.relation.entry.id;
     const auto can_adopt = [&](const TableState& relation) {
-      const TableId owner = get_sequence(relation).owning_table;
-      return owner == table_.get_id() ||
-             (is_copy && owner == TableId() &&
-              relation.entry.name.schema == table_.get_name().schema &&
-              relation.version->definition->owner == table_.get_definition().owner);
+      return get_sequence(relation).owning_table == table_.get_id() ||
+             (is_copy && can_adopt_copy(relation.entry, *relation.version->definition));
     };
     if (!can_adopt(successor)) co_return Status();
     CO_ASSIGN_OR_RETURN(const auto locked,
@@ -290,16 +364,23 @@ class SequenceRestore {
     SequenceDefinition& adopted = editor.edit_definition().sequence.value();
     if (std::exchange(adopted.owning_table, table_.get_id()) == TableId())
       table_.edit_definition().owned_sequences.push_back(successor.entry.id);
+    if (const UserId owner = editor.get_definition().owner;
+        owner != table_.get_definition().owner) {
+      transfer_ownership(editor.edit_definition(), table_.get_definition().owner);
+      // Its tables still use the copy.
+      update_grants(editor.edit_definition(), owner, kUsagePrivilege, true);
+    }
     adopted.owning_column = former.owning_column;
     adopted.is_identity = former.is_identity;
     const bool is_reversed = (adopted.increment > 0) != (former.increment > 0);
     if (is_copy && is_reversed) {
       adopted.increment = former.increment;
       adopted.start = former.start;
-      CO_RETURN_IF_ERROR(restart_counter(adopted, former.start, editor.get_name().name));
+      CO_RETURN_IF_ERROR(restart_counter(adopted, Int128{former.start}, editor.get_name().name));
     }
     const bool is_narrower = describe_type(adopted.type).size < describe_type(former.type).size;
-    if (is_copy && (is_reversed || is_narrower)) {
+    // The sequence of an identity column follows the type of that column.
+    if ((is_copy && is_reversed) || (is_narrower && (is_copy || former.is_identity))) {
       if (is_narrower) adopted.type = former.type;
       adopted.minimum = std::min(adopted.minimum, former.minimum);
       adopted.maximum = std::max(adopted.maximum, former.maximum);
@@ -313,6 +394,14 @@ class SequenceRestore {
                                             const SequenceHistory& history) {
     const auto& [entry, version] = sequence.relation;
     QualifiedName name{table_.get_name().schema, entry.name.name};
+    // The table that owned the sequence can adopt the copy only in its own schema.
+    if (!sequence.is_owned && can_create_in(*context_.authorization, entry.name.schema)) {
+      CO_RETURN_IF_ERROR(co_await lock_schema(context_, entry.name.schema, LockMode::kShared));
+      if (can_create_in(*context_.authorization, entry.name.schema)) {
+        CO_ASSIGN_OR_RETURN(const bool is_unused, co_await lock_unused_name(context_, entry.name));
+        if (is_unused) name = entry.name;
+      }
+    }
     bool keeps_name = !sequence.is_owned || table_.get_name() == past_.entry.name;
     if (keeps_name) {
       CO_ASSIGN_OR_RETURN(keeps_name, co_await lock_unused_name(context_, name));
@@ -322,20 +411,32 @@ class SequenceRestore {
                           co_await table_.reserve_name("", sequence.column->name, "seq"));
     }
     SequenceDefinition copy = get_sequence(sequence.relation);
-    CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await read_counter(context_, copy));
+    CO_ASSIGN_OR_RETURN(const auto position,
+                        accept_lost_position(co_await read_counter(context_, copy)));
     const std::vector<TableEntry> sources = list_sources(sequence);
     CO_ASSIGN_OR_RETURN(const auto unused_value,
                         co_await history.find_unused_value(context_, copy, sources));
-    Int128 value = get_next_value(copy, position);
+    Int128 value = get_next_value(copy, position.value_or(SequencePosition{copy.first_value}));
     if (unused_value && precedes_value(copy, value, *unused_value)) value = *unused_value;
-    CO_RETURN_IF_ERROR(restart_counter(copy, value, entry.name.name));
+    CO_ASSIGN_OR_RETURN(const auto lost_id, co_await history.find_lost_counter(context_, sources));
+    CO_RETURN_IF_ERROR(
+        restart_counter(copy, lost_id ? RestartPosition(*lost_id) : value, entry.name.name));
     // No other table may take the sequence of a clone for the original.
     copy.original_id =
         sequence.is_owned && is_clone_ ? TableId() : get_original_id(sequence.relation);
     copy.owning_table = sequence.is_owned ? table_.get_id() : TableId();
     copy.owning_column = sequence.is_owned ? copy.owning_column : ColumnId();
     copy.is_identity &= sequence.is_owned;
-    TableEditor editor(environment_.get_transaction(), name, table_.get_definition().owner);
+    // The owner of the table gets no control over a sequence that it had only used.
+    const UserId table_owner = table_.get_definition().owner;
+    UserId owner = table_owner;
+    if (!sequence.is_owned && context_.authorization->is_superuser &&
+        version->definition->owner != table_owner) {
+      CO_ASSIGN_OR_RETURN(owner, co_await lock_referenced_user(environment_, ""));
+    }
+    TableEditor editor(environment_.get_transaction(), name, owner);
+    if (owner != table_owner)
+      update_grants(editor.edit_definition(), table_owner, kUsagePrivilege, true);
     for (const ColumnDefinition& column : version->definition->columns)
       CO_RETURN_IF_ERROR(editor.add_column(column));
     editor.edit_definition().sequence = std::move(copy);
@@ -418,8 +519,9 @@ Task<Status> restore_partition_sequences(Environment& environment, const TableEd
     const TableEntry* entry = find_table_by_id(context, id);
     if (entry != nullptr && sources.try_emplace(id).second) entries.push_back(*entry);
   }
-  CO_ASSIGN_OR_RETURN(const SequenceHistory history,
-                      co_await SequenceHistory::load_changes(context, past_snapshot, entries));
+  const std::set tables{table.get_id(), past.entry.id};
+  CO_ASSIGN_OR_RETURN(const SequenceHistory history, co_await SequenceHistory::load_changes(
+                                                         context, past_snapshot, entries, tables));
   for (const auto& [id, replaced_entries] : sources)
     CO_RETURN_IF_ERROR(
         co_await skip_used_values(environment, history, table.get_id(), id, replaced_entries));

@@ -6,6 +6,7 @@
 #include "catalog/catalog.h"
 #include "sql/activity/advisory_locks.h"
 #include "sql/activity/backend.h"
+#include "sql/query/sequence_access.h"
 
 namespace fenceline {
 namespace {
@@ -24,9 +25,11 @@ constexpr NamedObjectKind kPortalKind{
 }  // namespace
 
 SessionTransaction::SessionTransaction(const SessionServices& services, SettingsState& settings,
+                                       SessionSequences& sequences,
                                        const Interruption& interruption, std::int32_t process_id)
     : services_(services),
       settings_(settings),
+      sequences_(sequences),
       interruption_(interruption),
       process_id_(process_id),
       portals_(kPortalKind) {}
@@ -162,8 +165,12 @@ Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_
 
 void SessionTransaction::discard_writer() {
   // A portal that is older than a savepoint survives a rollback to it, and can share the writer.
-  if (writer_) writer_->get_locks().release_all_locks();
+  if (writer_) {
+    writer_->get_locks().release_all_locks();
+    sequences_.reset_replaced_counters();
+  }
   writer_.reset();
+  definition_memory_.shrink(0);
   ++change_sequence_;
   saved_table_count_ = 0;
 }
@@ -187,6 +194,8 @@ Task<Status> SessionTransaction::flush_inserts() {
 }
 
 Task<Status> SessionTransaction::finish_write(Status status, Reply success) {
+  if (status && writer_ && has_executed_ddl_)
+    status = definition_memory_.resize(writer_->get_write_set().get_changed_size());
   Reply reply = status ? std::move(success) : reply::Failure{status.error().code};
   if (writer_)
     CO_RETURN_IF_ERROR(co_await writer_->get_dependencies().wait_before_reply(std::move(reply)));
@@ -268,7 +277,13 @@ Status SessionTransaction::define_savepoint(std::string name) {
   savepoint.total_size += constraint_modes_.named_modes.size() * kSavedModeSize;
   if (writer_) {
     savepoint.changes = writer_->create_savepoint();
-    savepoint.total_size += savepoint.changes->write_set.get_tables().size() * kSavedTableSize;
+    const WriteSet& tables = savepoint.changes->write_set;
+    savepoint.total_size += tables.get_tables().size() * kSavedTableSize;
+    // A later statement can replace the definitions, which the savepoint then keeps.
+    const auto* earlier = savepoints_.empty() ? nullptr : &savepoints_.back().changes;
+    savepoint.total_size += earlier != nullptr && earlier->has_value()
+                                ? tables.measure_changes_since(earlier->value().write_set)
+                                : tables.get_changed_size();
   }
   if (!savepoints_.empty()) {
     const NamedSavepoint& previous = savepoints_.back();
@@ -296,6 +311,8 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
   close_portals_from(savepoint->next_portal_sequence);
   if (savepoint->changes) {
     writer_->roll_back_to(*savepoint->changes);
+    definition_memory_.shrink(writer_->get_write_set().get_changed_size());
+    sequences_.get_replaced_counters()->roll_back(*writer_);
     ++change_sequence_;
   } else {
     discard_writer();

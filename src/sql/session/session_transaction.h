@@ -23,13 +23,15 @@
 namespace fenceline {
 
 class AdvisoryLocks;
+class SessionSequences;
 
 /// A session's current transaction, implicit or explicit, with the portals that end with it.
 /// Only a transaction that writes has a `Transaction`.
 class SessionTransaction {
  public:
   SessionTransaction(const SessionServices& services, SettingsState& settings,
-                     const Interruption& interruption, std::int32_t process_id);
+                     SessionSequences& sequences, const Interruption& interruption,
+                     std::int32_t process_id);
 
   TransactionStatus get_status() const { return status_; }
   /// Whether a transaction block is open, or an implicit transaction has written.
@@ -159,6 +161,7 @@ class SessionTransaction {
 
   const SessionServices& services_;
   SettingsState& settings_;
+  SessionSequences& sequences_;
   const Interruption& interruption_;
   const std::int32_t process_id_;
   std::function<Status()> check_client_;
@@ -182,6 +185,7 @@ class SessionTransaction {
   std::size_t saved_table_count_ = 0;
   std::vector<NamedSavepoint> savepoints_;
   MemoryReservation savepoint_memory_{"savepoints"};
+  MemoryReservation definition_memory_{"uncommitted definitions"};
   Lsn last_commit_lsn_;
   bool follows_commit_ = false;
   NamedObjects<SessionPortal> portals_;

@@ -116,7 +116,9 @@ class ChangePrinter {
 
   /// Evaluates the subquery of `SET (a, b) = (SELECT ...)` once for each row.
   void print_assigned_subquery(const BoundFrom& item) {
+    printer_.is_in_subquery = true;
     const PrintedSource result = make_source(print_query(*item.subquery, printer_), printer_);
+    printer_.is_in_subquery = false;
     std::vector<std::string> members;
     for (const TypedSql& field : result.columns)
       members.push_back(fmt::format("f{} := {}", members.size(), field.sql));
@@ -134,7 +136,8 @@ class ChangePrinter {
 
   void print_update_or_delete() {
     source_sql_ = print_target();
-    if (!change_.from.empty()) source_sql_ += ", " + print_from(change_.from, printer_);
+    if (!change_.from.empty())
+      source_sql_ += ", " + print_from(change_.from, printer_, change_.where);
     source_sql_ += print_condition("WHERE", change_.where, printer_);
     if (!change_.from.empty()) {
       // The writer skips repetitions too, but this spares the later steps a copy for each match.

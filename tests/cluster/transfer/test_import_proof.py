@@ -1,0 +1,134 @@
+"""A file of another table loads only if the history shows each origin of the target's rows."""
+
+import pytest
+from support.object_source import MONTH_FILES, MONTH_ROWS, ObjectSource
+from support.rewriting_proxy import start_rewriting_proxy
+from support.statements import copy_in, copy_out
+
+
+def test_entry_without_a_batch_hides_no_other_copy(database, source):
+    """As after batches that share a commit, the entries have more times than there are commits."""
+    source.write_objects(MONTH_FILES)
+    database.execute("CREATE TABLE source (LIKE target)")
+    source.run_import(key="month=1", table="source")
+    copy_in(database, "COPY target FROM STDIN", copy_out(database, "COPY source TO STDOUT"))
+    source.run_import(key="month=2")
+    database.execute(
+        """INSERT INTO fenceline_imported_files
+        SELECT table_oid, url || '.old', entity_tag, now(), table_name, table_identity
+        FROM fenceline_imported_files WHERE table_oid = 'target'::regclass::oid::bigint"""
+    )
+    assert "another table" in source.run_import(exit_status=1)
+
+
+@pytest.mark.parametrize("removal", ["DROP TABLE target", "ALTER TABLE target RENAME TO retired"])
+def test_refuses_files_of_a_rebuilt_table(database, source, removal):
+    source.write_objects(MONTH_FILES)
+    database.execute("CREATE TABLE source (LIKE target)")
+    source.run_import(table="source")
+    database.execute(
+        """CREATE TABLE rebuilt (LIKE target) PARTITION BY LIST (month);
+        ALTER TABLE rebuilt ADD PARTITION p1 FOR VALUES IN (1, 2, 3);
+        INSERT INTO rebuilt TABLE source"""
+    )
+    database.execute(
+        f"""{removal}; ALTER TABLE rebuilt RENAME TO target;
+        ALTER TABLE target ADD PARTITION p4 FOR VALUES IN (4)"""
+    )
+    assert "another table" in source.run_import(exit_status=1)
+    assert source.read_rows() == MONTH_ROWS
+
+
+@pytest.mark.parametrize("reloaded_table", ["target", "target_1"])
+@pytest.mark.parametrize("entry_table", ["target", "target_1"])
+def test_corrected_file_loads_after_the_deletion_of_either_entry(
+    database, source, entry_table, reloaded_table
+):
+    database.execute(
+        """DROP TABLE target; CREATE TABLE target (month int, id int) PARTITION BY LIST (month);
+        CREATE TABLE target_1 PARTITION OF target FOR VALUES IN (1);
+        CREATE TABLE target_2 PARTITION OF target DEFAULT"""
+    )
+    source.write_objects({"month=1/part.csv": "id\n1\n", "month=2/part.csv": "id\n2\n"})
+    for month in (1, 2):
+        source.run_import(key=f"month={month}", table=f"target_{month}")
+    source.write_objects({"month=1/part.csv": "id\n9\n"})
+    database.execute(
+        f"""TRUNCATE target_1; DELETE FROM fenceline_imported_files
+        WHERE table_oid = '{entry_table}'::regclass::oid::bigint AND url LIKE '%month=1%'"""
+    )
+    source.run_import(key="month=1", table=reloaded_table)
+    assert "imported 0 rows" in source.run_import()
+    assert source.read_rows() == [(1, 9), (2, 2)]
+
+
+@pytest.mark.parametrize("has_later_namesake", [False, True])
+def test_refuses_the_entries_of_a_namesake_in_another_database(
+    database, source, has_later_namesake
+):
+    """A restored dump can give a table the OID of the dropped one that had its name."""
+    source.write_objects(MONTH_FILES)
+    source.run_import(key="month=1")
+    source.run_import(key="month=2")
+    database.execute(
+        """UPDATE fenceline_imported_files SET table_identity = 'other/1'
+        WHERE table_oid = 'target'::regclass::oid::bigint"""
+    )
+    assert "imported 0 rows" in source.run_import(key="month=1")
+    if has_later_namesake:
+        database.execute(
+            "INSERT INTO fenceline_imported_files VALUES (1, %s, '', now(), 'target', 'other/2')",
+            [source.url],
+        )
+    else:
+        database.execute("CREATE TABLE source AS TABLE target; DROP TABLE target")
+        database.execute("CREATE TABLE target (LIKE source)")
+        database.execute(
+            f"""INSERT INTO target TABLE source; UPDATE fenceline_imported_files
+            SET table_oid = 'target'::regclass::oid::bigint
+            WHERE table_identity = 'other/1' AND starts_with(url, '{source.url}')"""
+        )
+    source.run_import(key="month=3")
+    output = source.run_import(exit_status=1)
+    database.execute(output.partition(", run ")[2])
+    assert "imported 0 rows" in source.run_import()
+
+
+def test_batch_that_spans_the_entry_of_another_table_is_its_own(cluster, database, source):
+    source.write_objects(MONTH_FILES)
+    database.execute("CREATE TABLE source (LIKE target); INSERT INTO target VALUES (1, 0)")
+
+    def import_before_commit(data):
+        if b"COMMIT\0" in data:
+            source.run_import(key="month=2", table="source")
+        return data
+
+    with start_rewriting_proxy(cluster.dsns["candidate-1"], import_before_commit) as dsn:
+        source.run_import(key="month=1", dsn=dsn)
+    source.run_import()
+    assert source.read_rows() == [(1, 0), *MONTH_ROWS]
+
+
+def test_refuses_files_whose_rows_arrive_during_an_import_without_the_history(start_cluster):
+    cluster = start_cluster("--history-retention=0", replicas=0)
+    if cluster.store:
+        cluster.store.set_listing_delay(0)
+    with cluster.connect() as database:
+        database.execute(
+            "CREATE TABLE source (month int, id int); CREATE TABLE target (LIKE source)"
+        )
+        source = ObjectSource(cluster, database)
+        source.write_objects(MONTH_FILES)
+        batches = []
+
+        def copy_before_second_batch(data):
+            if b"BEGIN ISOLATION" in data:
+                batches.append(data)
+                if len(batches) == 2:
+                    source.run_import(key="month=2", table="source")
+                    database.execute("INSERT INTO target TABLE source")
+            return data
+
+        with start_rewriting_proxy(cluster.dsns["candidate-1"], copy_before_second_batch) as dsn:
+            assert "another table" in source.run_import(dsn=dsn, exit_status=1)
+        assert source.read_rows() == MONTH_ROWS[:4]
