@@ -36,6 +36,8 @@ from all to half within the last eighth of their size below it, and to a quarter
 | And immediate purging | | 904 |
 | And down to a quarter (chosen) | 1,450 to 1,500, and up to 1,670 while sessions reserved 90 | 821 to 823 |
 
+The soak of the chosen variant lasted 30 minutes at 100 lookups a second instead of 150, and was flat for its last 14. The primary had 1,395 to 1,570 MiB, and no lookup was refused or wrong in its measured phases.
+
 A fixed factor on each entry's size was not tried: the overhead was 60% in the soak and depends on the sizes, and every server would pay it.
 
 The profile also led to [K401](bug-K401-map-pages-outside-the-cache.md).
