@@ -101,6 +101,7 @@ VALUE_QUERIES = [
     "SELECT * FROM json_array_elements_text('[1]') WITH ORDINALITY",
     "SELECT to_jsonb(e) FROM jsonb_array_elements('[1]') WITH ORDINALITY e",
     "SELECT to_jsonb(e), e FROM jsonb_array_elements('[1]') e (element)",
+    "SELECT to_json(s) FROM generate_series(1, 2) s (n)",
     "SELECT e, count(*) FROM jsonb_array_elements_text('[1, 1]') e GROUP BY e",
     """SELECT id FROM (SELECT id, body, 'x' AS value FROM notes WHERE kind = 'list') n
     WHERE EXISTS (SELECT FROM jsonb_array_elements_text(body) WHERE value = '3')""",

@@ -267,7 +267,7 @@ std::set<std::string> list_using_names(std::span<const AlterAction> actions) {
 
 /// Returns `actions`, and the constraints of their new columns, in the order of their passes. None
 /// moves across one of kFixed, such as an exchange, which depends on the columns.
-std::vector<Step> sort_actions(std::span<const AlterAction> actions) {
+std::vector<Step> sort_actions(std::span<const AlterAction> actions, const TableDefinition& table) {
   std::vector<Step> steps;
   for (const AlterAction& action : actions) {
     steps.push_back({action, &action});
@@ -276,7 +276,13 @@ std::vector<Step> sort_actions(std::span<const AlterAction> actions) {
         steps.push_back({constraint, &action});
     }
   }
-  const std::set<std::string> using_names = list_using_names(actions);
+  std::set<std::string> using_names = list_using_names(actions);
+  // A generated column cannot outlast its inputs.
+  for (const ColumnDefinition& column : table.columns) {
+    if (!using_names.contains(column.name)) continue;
+    for (const ColumnId input : column.generation_columns)
+      using_names.insert(table.columns[table.get_column_index(input)].name);
+  }
   for (Step& step : steps) {
     const auto* drop = std::get_if<DropColumn>(&step.action);
     step.pass =
@@ -436,7 +442,7 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
                                             statement.name, kinds, statement.if_exists));
   if (!table) co_return Status();
   TableEditor editor = environment.make_editor(*table);
-  const std::vector<Step> steps = sort_actions(statement.actions);
+  const std::vector<Step> steps = sort_actions(statement.actions, editor.get_definition());
   const auto are_type_changes = [](const Step& left, const Step& right) {
     return holds_any<SetColumnType>(left.action) && holds_any<SetColumnType>(right.action);
   };

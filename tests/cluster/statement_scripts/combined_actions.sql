@@ -35,4 +35,13 @@ CREATE TABLE pairs (a int, b int, PRIMARY KEY (a, b)); INSERT INTO pairs VALUES 
 DROP TABLE w; CREATE TABLE w (paid int, total int, FOREIGN KEY (paid, total) REFERENCES pairs); INSERT INTO w VALUES (5, 10)
 ALTER TABLE w ALTER paid TYPE bigint USING total, DROP total
 TABLE w
+DROP TABLE w; CREATE TABLE w (paid int, total int, doubled int GENERATED ALWAYS AS (total * 2) STORED); INSERT INTO w VALUES (1, 5)
+ALTER TABLE w ALTER paid TYPE bigint USING doubled, DROP total CASCADE
+TABLE w
+DROP TABLE w; CREATE TABLE w (paid int, total int, doubled int GENERATED ALWAYS AS (total * 2) STORED); INSERT INTO w VALUES (1, 5)
+ALTER TABLE w ALTER paid TYPE bigint USING doubled, DROP doubled, DROP total
+TABLE w
+DROP TABLE w; CREATE TABLE w (paid int, total int, doubled int GENERATED ALWAYS AS (total * 2) STORED); INSERT INTO w VALUES (1, 5)
+ALTER TABLE w ALTER paid TYPE bigint USING doubled, DROP total
+TABLE w
 DROP SCHEMA stored CASCADE

@@ -69,7 +69,7 @@ TEST_F(StatementTranslation, rejects_unsupported_features) {
   for (const char* sql :
        {"SELECT * FROM lines OFFSET 1 FOR UPDATE SKIP LOCKED", "SELECT * FROM lines FOR READ ONLY",
         "DELETE FROM lines RETURNING WITH (OLD AS o) o.*",
-        "SELECT to_json(s) FROM generate_series(1, 2) s(n)", "SELECT 'NaN'::numeric",
+        "SELECT s FROM generate_series(1, 2) WITH ORDINALITY s(n)", "SELECT 'NaN'::numeric",
         "SELECT 'a'::xml", "SELECT ARRAY[[1]]", "SELECT lines FROM lines",
         "SELECT 'a' COLLATE \"en_US\"",
         "WITH old AS (DELETE FROM lines RETURNING id) SELECT * FROM old"}) {
