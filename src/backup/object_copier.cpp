@@ -29,16 +29,32 @@ Task<Result<LoadedObject>> load_object(ObjectReader& reader, ObjectReference obj
 
 }  // namespace
 
+bool ObjectCopier::is_in_base(const ObjectReference& object) const {
+  return base_ != nullptr && is_decided(*base_, object.id);
+}
+
 bool ObjectCopier::is_skipped(const ObjectReference& object) const {
-  return (base_ != nullptr && is_decided(*base_, object.id)) ||
-         (copies_garbage_ && !has_child_objects(object.id.kind)) ||
+  return (copies_garbage_ && !has_child_objects(object.id.kind)) ||
          copied_objects_.contains(object.id) || older_copied_objects_.contains(object.id);
 }
 
 Task<Status> ObjectCopier::copy_trees(std::vector<ObjectReference> roots) {
-  std::erase_if(roots, std::bind_front(&ObjectCopier::is_skipped, this));
-  const auto start_copy = [&](std::size_t index) { return copy_tree_once(roots[index]); };
-  co_return co_await run_concurrently(roots.size(), kMaxConcurrentCopies, start_copy);
+  std::erase_if(roots, std::bind_front(&ObjectCopier::is_in_base, this));
+  return copy_objects(std::move(roots));
+}
+
+Task<Status> ObjectCopier::copy_children(std::vector<ObjectReference> children) {
+  std::erase_if(children, [this](const ObjectReference& child) {
+    return is_in_base(child) &&
+           (copies_garbage_ || child.id.transaction.epoch > last_incomplete_epoch_);
+  });
+  return copy_objects(std::move(children));
+}
+
+Task<Status> ObjectCopier::copy_objects(std::vector<ObjectReference> objects) {
+  std::erase_if(objects, std::bind_front(&ObjectCopier::is_skipped, this));
+  const auto start_copy = [&](std::size_t index) { return copy_tree_once(objects[index]); };
+  co_return co_await run_concurrently(objects.size(), kMaxConcurrentCopies, start_copy);
 }
 
 Task<Result<bool>> ObjectCopier::copy_garbage_metadata(std::vector<ObjectReference> roots) {
@@ -86,7 +102,7 @@ Task<Status> ObjectCopier::copy_tree(ObjectReference object) {
     co_return Status();
   }
   if (!loaded) co_return std::unexpected(loaded.error());
-  CO_RETURN_IF_ERROR(co_await copy_trees(std::move(loaded->children)));
+  CO_RETURN_IF_ERROR(co_await copy_children(std::move(loaded->children)));
   const WriteCondition unconditional;
   auto write = target_.write_object(key, loaded->bytes, unconditional,
                                     make_backup_request_options(object.size));

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "catalog/object_graph.h"
 #include "common/async_semaphore.h"
 #include "log/log_state.h"
 #include "object_store/s3_store.h"
@@ -20,7 +21,8 @@ struct CopyCounts {
 ///
 /// Invariant: an object is written after its children. So a live object in the target has all its
 /// descendants, and a pass resumes an interrupted one without a listing. Garbage never becomes live
-/// again, so the target also has each live object whose transaction its position has decided.
+/// again, so the target also has each live object whose transaction its position has decided. The
+/// exception are the descendants of a lost object, which can return and get a new parent.
 class ObjectCopier {
  public:
   /// `base` is the state of the target, or null. Each object is verified and signed on the executor
@@ -33,7 +35,12 @@ class ObjectCopier {
         base_(base),
         lost_objects_(lost_objects),
         get_executor_(std::move(get_executor)),
-        counts_(counts) {}
+        counts_(counts) {
+    for (const ObjectId& object : lost_objects) {
+      if (has_child_objects(object.kind))
+        last_incomplete_epoch_ = std::max(last_incomplete_epoch_, object.transaction.epoch);
+    }
+  }
 
   Task<Status> copy_trees(std::vector<ObjectReference> roots);
 
@@ -42,7 +49,10 @@ class ObjectCopier {
   Task<Result<bool>> copy_garbage_metadata(std::vector<ObjectReference> roots);
 
  private:
+  bool is_in_base(const ObjectReference& object) const;
   bool is_skipped(const ObjectReference& object) const;
+  Task<Status> copy_children(std::vector<ObjectReference> children);
+  Task<Status> copy_objects(std::vector<ObjectReference> objects);
   /// Shares one copy among concurrent callers.
   Task<Status> copy_tree_once(ObjectReference object);
   Task<Status> copy_tree(ObjectReference object);
@@ -53,6 +63,8 @@ class ObjectCopier {
   const std::set<ObjectId>& lost_objects_;
   const std::function<Executor()> get_executor_;
   CopyCounts& counts_;
+  /// The target can lack objects up to this epoch, although `base_` has decided them.
+  Epoch last_incomplete_epoch_;
   bool copies_garbage_ = false;
   bool lacks_garbage_ = false;
   /// After a store has failed, the waiting copies do not each await their own timeout.

@@ -173,6 +173,26 @@ def test_object_that_returns_to_the_source_reaches_the_backup(start_cluster, suf
     parse_report(backup.run_offline_command("verify"))
 
 
+def test_blocks_of_a_returned_manifest_reach_the_backup_through_its_successor(start_cluster):
+    cluster = start_cluster(HISTORY, replicas=0)
+    with cluster.connect() as writer:
+        writer.execute(
+            "CREATE TABLE lines AS SELECT n, md5(n::text) FROM generate_series(1, 100000) n"
+        )
+    objects = copy_database(cluster)
+    lost_key = max(key for key in objects if key.endswith(".manifest"))
+    database = copy_objects(cluster, "copy", omit_key(objects, lost_key))
+    accept_newest_point(database)
+    backup = back_up(cluster, database)
+    write_objects(database, {lost_key: objects[lost_key]})
+    with database.connect("candidate", HISTORY, "--retention=0s") as connection:
+        connection.execute("INSERT INTO lines VALUES (0, 'new')")
+        connection.execute("ALTER TABLE lines PURGE HISTORY")
+        wait_until(lambda: not database.list_keys(lost_key))
+    parse_report(backup.run_backup())
+    parse_report(backup.run_offline_command("verify"))
+
+
 @pytest.mark.uninstrumented("merges the indexes of 120,000 rows")
 def test_lost_merged_segment_is_replaced(start_cluster):
     options = [HISTORY, "--migration-interval=300ms"]
