@@ -23,13 +23,15 @@ void UnansweredUploads::add_key(const std::string& key, TimePoint now) {
   expiries_.pop_front();
 }
 
-void UnansweredUploads::record_deletion(std::span<const std::string> keys, TimePoint now) {
+void UnansweredUploads::record_deletion(std::span<const std::string> prefixes, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  for (const std::string& key : keys) {
-    const auto entry = deletion_times_.find(key);
-    if (entry == deletion_times_.end() || entry->second) continue;
-    entry->second = now;
-    due_keys_.emplace(now + kMinDeletionInterval, key);
+  for (const std::string& prefix : prefixes) {
+    for (auto entry = deletion_times_.lower_bound(prefix);
+         entry != deletion_times_.end() && entry->first.starts_with(prefix); ++entry) {
+      if (entry->second) continue;
+      entry->second = now;
+      due_keys_.emplace(now + kMinDeletionInterval, entry->first);
+    }
   }
 }
 

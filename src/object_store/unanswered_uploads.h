@@ -18,7 +18,8 @@ namespace fenceline {
 class UnansweredUploads {
  public:
   void add_key(const std::string& key, TimePoint now);
-  void record_deletion(std::span<const std::string> keys, TimePoint now);
+  /// Each of `prefixes` is a deleted key, or begins only keys that are garbage.
+  void record_deletion(std::span<const std::string> prefixes, TimePoint now);
   /// Returns the keys to delete again, and schedules their next deletion.
   std::vector<std::string> take_due_keys(TimePoint now);
 

@@ -63,6 +63,20 @@ void publish_garbage_metrics(const GarbageQueue& garbage) {
   byte_count.Set(static_cast<double>(garbage.get_byte_count()));
 }
 
+/// Of the abandoned transactions from `first_ordinal` on. A sweep deletes only the keys that exist.
+std::vector<std::string> list_swept_prefixes(const GarbageQueue& garbage,
+                                             std::uint64_t first_ordinal) {
+  std::vector<std::string> prefixes;
+  for (std::uint64_t ordinal = std::max(first_ordinal, garbage.get_first_ordinal());
+       ordinal < garbage.get_end_ordinal(); ++ordinal) {
+    const proto::GarbageBatch batch = garbage.get_batch(ordinal - garbage.get_first_ordinal());
+    if (!batch.is_swept()) continue;
+    prefixes.push_back(format_key_prefix(
+        TransactionId{Epoch{batch.abandoned_epoch()}, batch.abandoned_sequence()}));
+  }
+  return prefixes;
+}
+
 /// Every cached table and session belongs to the old history, so the process cannot continue.
 [[noreturn]] void exit_on_foreign_history(const std::string& reason) {
   spdlog::critical(
@@ -247,8 +261,12 @@ Task<> ReplicationNode::run_ticks() {
 
 /// Garbage never becomes live again, except in a restore, which a valid lease excludes.
 Task<> ReplicationNode::repeat_deletions() {
-  for (;; co_await sleep_for(kTickInterval)) {
+  for (std::uint64_t next_ordinal = 0;; co_await sleep_for(kTickInterval)) {
+    const GarbageQueue& garbage = node_->get_log().get_state().garbage;
+    const std::uint64_t first_ordinal = std::exchange(next_ordinal, garbage.get_end_ordinal());
     if (get_role() != ServerRole::kPrimary) continue;
+    services_.unanswered_uploads->record_deletion(list_swept_prefixes(garbage, first_ordinal),
+                                                  Clock::now());
     DeleteEffect deletion{services_.unanswered_uploads->take_due_keys(Clock::now())};
     std::erase_if(deletion.keys, [](const std::string& key) { return !parse_object_key(key); });
     if (deletion.keys.empty()) continue;

@@ -2,10 +2,11 @@
 
 import pytest
 from faults.deployment import KEY_PREFIX
-from faults.fault_steps import add_commit_fault, wait_for_fault
+from faults.fault_steps import add_commit_fault, add_request_counter, wait_for_fault
 from faults.workload import run_in_background
 from support.backup import Backup
 from support.erasure import INDEXED_SECRET, find_stored_secrets
+from support.statements import expect_error
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.emulator
@@ -50,6 +51,25 @@ def test_upload_that_lands_after_the_deletion_is_deleted_again(start_deployment,
     wait_until(lambda: store.list_keys(key))
     store.remove_fault(refusal)
     wait_until(lambda: not find_secrets(deployment))
+
+
+@pytest.mark.uninstrumented("waits for two sweeps")
+def test_upload_of_a_failed_statement_that_lands_after_both_sweeps_is_deleted(start_deployment):
+    deployment = start_deployment(*ERASURE_OPTIONS, candidates=1, replicas=0)
+    store, (primary,) = deployment.store, deployment.candidates
+    create_customers(deployment)
+    fault = store.add_fault("late_write", status=400, method="PUT", key="*.parquet", count=1)
+    with expect_error("40001"):
+        insert_secret(deployment)
+    key = store.get_fault(fault)["last_request"].split()[-1]
+    sweeps = add_request_counter(store, method="LIST", key=f"{key.rpartition('/')[0]}*")
+    wait_for_fault(store, sweeps, "matched", 2)
+    wait_until(lambda: primary.get_metric("fenceline_garbage_backlog_batches") == 0)
+    refusal = store.add_fault("error", method="DELETE")
+    store.remove_fault(fault)
+    wait_until(lambda: store.list_keys(key))
+    store.remove_fault(refusal)
+    wait_until(lambda: not store.list_keys(key))
 
 
 def test_purge_is_counted_after_the_sweep_of_a_crashed_primary(start_deployment):
