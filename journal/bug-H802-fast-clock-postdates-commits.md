@@ -11,7 +11,7 @@ the earlier commits contradict it. Within a term, that clock is the monotonic on
 the store. An overruled primary corrects `now()` too, since a time that a client takes from it must select the commits before it.
 
 No majority exists if the first primary of a database is wrong, if the store is, or if it sends no `Date`. The commit clock can then move back. Commit
-times still ascend, a commit that this postdates by over 1 s records the reading, and `AS OF` or `RESTORE` to a time between the two fails with 22023.
+times still ascend, a `CLOCK_STEP` record marks the times that are shown twice, and `AS OF` or `RESTORE` to one of them fails with 22023.
 A commit's own `committed_at` stays valid, as H103 requires.
 
 **Options.**
@@ -24,7 +24,8 @@ A commit's own `committed_at` stays valid, as H103 requires.
 
 **Cost.** Two fields in `lease`, and one atomic load for each statement. Clocks that differ by up to 2 s count as equal. After a step of a running
 primary's wall clock, `now()` follows the step for 30 s and the commits do not. If the store's clock jumps while no primary runs, the next one follows
-it until the two agree again, with a warning. A step back of over an hour without a majority is followed, as before.
+it until the two agree again, with a warning, and the times of that step stay ambiguous. A primary whose clocks all stop, as in a
+paused machine, takes the store's clock for the wrong one. A step back of over an hour without a majority is followed, as before.
 
 **Test.** `tests/faults/test_history_clocks.py::test_past_time_selects_the_rows_of_that_time`,
 `test_primary_with_a_wrong_clock_continues_the_time_of_its_predecessor`, `test_time_that_the_primaries_have_shown_twice_is_refused`, and

@@ -73,7 +73,7 @@ Task<Result<std::optional<Lsn>>> find_certain_position(const HistoryReader& read
                                                        absl::Time time) {
   CO_ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, co_await reader.find_position(time));
   const std::optional<TimeRange> range = reader.get_state().find_ambiguous_range(time);
-  if (!lsn || !range) co_return lsn;
+  if (!range) co_return lsn;
   CO_ASSIGN_OR_RETURN(const std::optional<Lsn> earlier_lsn,
                       co_await reader.find_position(time - absl::Microseconds(1)));
   if (earlier_lsn != lsn) co_return lsn;

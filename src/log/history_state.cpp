@@ -1,6 +1,7 @@
 #include "log/history_state.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "common/assertion.h"
@@ -46,6 +47,15 @@ void append_links(HistoryState& state,
 }
 
 }  // namespace
+
+void encode_time_range(const TimeRange& range, proto::TimeRange& message) {
+  message.set_start_time(absl::ToUnixMicros(range.start_time));
+  message.set_end_time(absl::ToUnixMicros(range.end_time));
+}
+
+TimeRange decode_time_range(const proto::TimeRange& message) {
+  return {absl::FromUnixMicros(message.start_time()), absl::FromUnixMicros(message.end_time())};
+}
 
 std::uint64_t compute_name_hash(std::string_view schema, std::string_view name) {
   return compute_checksum(std::string(schema).append(1, '\0').append(name)).value | 1;
@@ -119,23 +129,17 @@ std::optional<absl::Time> HistoryState::find_last_commit_time(Lsn lsn) const {
 }
 
 std::optional<TimeRange> HistoryState::find_ambiguous_range(absl::Time time) const {
-  for (const TimeRange& range : ambiguous_times) {
+  for (const TimeRange& range : ambiguous_times | std::views::reverse) {
     if (range.start_time <= time && time < range.end_time) return range;
   }
   return std::nullopt;
 }
 
-void HistoryState::update_ambiguous_times(const proto::LogRecord& record) {
-  std::erase_if(ambiguous_times,
-                [&](const TimeRange& range) { return range.end_time <= horizon_time; });
-  if (record.clock_time() == 0) return;
-  TimeRange range{absl::FromUnixMicros(record.clock_time()), absl::FromUnixMicros(record.time())};
-  while (!ambiguous_times.empty() && ambiguous_times.back().end_time >= range.start_time &&
-         ambiguous_times.back().start_time <= range.end_time) {
-    range = {std::min(range.start_time, ambiguous_times.back().start_time),
-             std::max(range.end_time, ambiguous_times.back().end_time)};
-    ambiguous_times.pop_back();
-  }
+void HistoryState::add_ambiguous_range(TimeRange range) {
+  std::erase_if(ambiguous_times, [&](const TimeRange& other) {
+    return other.end_time <= horizon_time ||
+           (range.start_time <= other.start_time && other.end_time <= range.end_time);
+  });
   ambiguous_times.push_back(range);
 }
 

@@ -21,6 +21,7 @@ class HistoryIndex;
 class HistoryRestore;
 class HistoryUpdate;
 class LogRecord;
+class TimeRange;
 }  // namespace proto
 
 /// See `proto::TableLink`.
@@ -37,6 +38,9 @@ struct TimeRange {
   absl::Time start_time;
   absl::Time end_time;
 };
+
+void encode_time_range(const TimeRange& range, proto::TimeRange& message);
+TimeRange decode_time_range(const proto::TimeRange& message);
 
 /// Never 0.
 std::uint64_t compute_name_hash(std::string_view schema, std::string_view name);
@@ -61,7 +65,7 @@ struct HistoryState {
   Lsn get_purge_lsn(TableId table) const;
   /// `lsn` is that of the last commit. Returns nothing if no commit has recorded its time.
   std::optional<absl::Time> find_last_commit_time(Lsn lsn) const;
-  /// Returns the element of `ambiguous_times` that has `time`.
+  /// Returns the newest element of `ambiguous_times` that has `time`.
   std::optional<TimeRange> find_ambiguous_range(absl::Time time) const;
 
   /// Errors: kSerializationFailure if the commit restores a version that is no longer readable.
@@ -72,8 +76,7 @@ struct HistoryState {
   void append_commit(proto::HistoryCommit commit);
   /// For a commit whose unlinked objects are garbage at once.
   void skip_commit(Lsn lsn, const proto::LogRecord& record);
-  /// For each commit, after one of the above.
-  void update_ambiguous_times(const proto::LogRecord& record);
+  void add_ambiguous_range(TimeRange range);
   void apply_update(const proto::HistoryUpdate& update);
 
   std::string encode_state() const;
@@ -84,7 +87,7 @@ struct HistoryState {
   Lsn horizon_lsn;
   /// A time at which `horizon_lsn` was current. The Unix epoch if no commit has recorded its time.
   absl::Time horizon_time;
-  /// The times that the primary's clock has shown twice, with a commit after the second reading.
+  /// The times that the primary's clock has shown twice.
   std::vector<TimeRange> ambiguous_times;
   Lsn released_lsn;
   /// Never null.

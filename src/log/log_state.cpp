@@ -88,7 +88,6 @@ Result<Commit> apply_commit(LogState& state, const proto::LogRecord& record) {
     state.history.skip_commit(state.lsn.get_next(), record);
     *garbage.mutable_objects() = record.garbage();
   }
-  state.history.update_ambiguous_times(record);
   state.lsn = state.lsn.get_next();
   Commit commit{state.lsn};
   for (const proto::TableChange& message : record.changes()) {
@@ -143,6 +142,9 @@ Result<std::vector<Commit>> LogState::apply_slot(const proto::LogSlot& slot,
         break;
       case proto::LogRecord::HISTORY:
         RETURN_IF_ERROR(apply_history_update(*this, record));
+        break;
+      case proto::LogRecord::CLOCK_STEP:
+        history.add_ambiguous_range(decode_time_range(record.ambiguous_times()));
         break;
       default:
         return make_error(ErrorCode::kCorruptData, "log slot={} has a record of unknown type={}",
@@ -205,11 +207,8 @@ Checkpoint encode_checkpoint(const LogState& state) {
     *snapshot.add_pending_intents() = intent;
   state.garbage.encode_batches(snapshot);
   snapshot.set_history(state.history.encode_state());
-  for (const auto& [start_time, end_time] : state.history.ambiguous_times) {
-    proto::TimeRange& message = *snapshot.add_ambiguous_times();
-    message.set_start_time(absl::ToUnixMicros(start_time));
-    message.set_end_time(absl::ToUnixMicros(end_time));
-  }
+  for (const TimeRange& range : state.history.ambiguous_times)
+    encode_time_range(range, *snapshot.add_ambiguous_times());
   for (const auto& [epoch, epoch_state] : state.epochs) {
     proto::EpochState& message = *snapshot.add_epochs();
     message.set_epoch(epoch.value);
@@ -245,10 +244,8 @@ Result<LogState> decode_checkpoint(const Checkpoint& checkpoint) {
   ASSIGN_OR_RETURN(state.garbage, GarbageQueue::decode_batches(snapshot));
   ASSIGN_OR_RETURN(state.history, HistoryState::decode_state(snapshot.history(), state.lsn));
   state.history.uncollected_purge_count = state.garbage.get_purge_count();
-  for (const proto::TimeRange& range : snapshot.ambiguous_times()) {
-    state.history.ambiguous_times.emplace_back(absl::FromUnixMicros(range.start_time()),
-                                               absl::FromUnixMicros(range.end_time()));
-  }
+  for (const proto::TimeRange& range : snapshot.ambiguous_times())
+    state.history.ambiguous_times.push_back(decode_time_range(range));
   for (const proto::EpochState& epoch : snapshot.epochs()) {
     state.epochs[Epoch{epoch.epoch()}] = {
         epoch.takeover_slot(),

@@ -18,16 +18,41 @@ constexpr absl::Duration kMaxClockSkew = absl::Hours(1);
 constexpr Duration kCorrectionDelay = std::chrono::seconds(30);
 /// The servers of one store can have different clocks, so one agreement shows little.
 constexpr Duration kDistrustDuration = std::chrono::minutes(1);
+/// Any wall clock can drift, so an older agreement with the store shows nothing.
+constexpr absl::Duration kMaxAgreementAge = absl::Minutes(10);
 
 bool agrees_with(const StoreTime& store_time, absl::Time time) {
   return store_time.earliest - kTolerance <= time && time <= store_time.latest + kTolerance;
 }
 
+absl::Time get_later_time(absl::Time clock_time, absl::Time bound) {
+  return bound > clock_time + kMaxClockSkew ? clock_time : std::max(clock_time, bound);
+}
+
 }  // namespace
+
+absl::Duration CommitClock::get_elapsed_time(const Reading& reading) const {
+  return absl::FromChrono(effects_.get_time() - reading.monotonic_time);
+}
+
+bool CommitClock::has_wall_clock_stepped(const Reading& reading) const {
+  const absl::Time expected_time = reading.wall_time + get_elapsed_time(reading);
+  return absl::AbsDuration(effects_.get_wall_time() - expected_time) >= kMinStep;
+}
+
+void CommitClock::compare_with_store() {
+  const absl::Time wall_time = effects_.get_wall_time();
+  if (effects_.get_store_time() && agrees_with(*effects_.get_store_time(), wall_time))
+    last_reading_ = {wall_time, effects_.get_time(), wall_time};
+}
 
 void CommitClock::continue_from(const proto::Lease& lease) {
   is_store_trusted_ = lease.is_store_clock_trusted();
-  last_reading_.reset();
+  if (last_reading_ && (has_wall_clock_stepped(*last_reading_) ||
+                        get_elapsed_time(*last_reading_) > kMaxAgreementAge)) {
+    last_reading_.reset();
+  }
+  lowest_time_ = absl::InfiniteFuture();
   earliest_correction_ = {};
   served_time_ = absl::FromUnixMicros(lease.served_time());
   if (lease.served_time() == 0 || lease.is_released()) return;
@@ -59,15 +84,13 @@ absl::Time CommitClock::select_time() {
     return wall_time;
   }
   if (last_reading_) {
-    const absl::Duration elapsed =
-        absl::FromChrono(effects_.get_time() - last_reading_->monotonic_time);
-    const absl::Time continued_time = last_reading_->time + elapsed;
+    const absl::Time continued_time = last_reading_->time + get_elapsed_time(*last_reading_);
     if (absl::AbsDuration(continued_time - wall_time) < kMinStep) {
       // It is the store's clock that has moved.
       if (store_time) distrust_store();
       return wall_time;
     }
-    if (absl::AbsDuration(last_reading_->wall_time + elapsed - wall_time) >= kMinStep)
+    if (has_wall_clock_stepped(*last_reading_))
       earliest_correction_ = effects_.get_time() + kCorrectionDelay;
     if (!store_time || agrees_with(*store_time, continued_time)) return continued_time;
   }
@@ -76,26 +99,37 @@ absl::Time CommitClock::select_time() {
   return agrees_with(*store_time, served_time_) ? std::max(middle, served_time_) : middle;
 }
 
+bool CommitClock::is_confirmed(absl::Time time) const {
+  return effects_.get_store_time() || !is_store_trusted_ ||
+         (last_reading_ && time == effects_.get_wall_time());
+}
+
 absl::Time CommitClock::read_time() {
   const absl::Time time = select_time();
-  const absl::Time wall_time = effects_.get_wall_time();
-  const bool has_store_time = effects_.get_store_time().has_value();
-  if (has_store_time || last_reading_) last_reading_ = {time, effects_.get_time(), wall_time};
-  // Any other reading can be that of a clock which the store is about to contradict.
-  const bool is_confirmed =
-      has_store_time || !is_store_trusted_ || (last_reading_ && time == wall_time);
-  if (is_confirmed && (time > served_time_ || served_time_ > time + kMaxClockSkew))
-    served_time_ = time;
+  if (effects_.get_store_time() || last_reading_)
+    last_reading_ = {time, effects_.get_time(), effects_.get_wall_time()};
+  if (!is_confirmed(time)) return time;
+  served_time_ = get_later_time(time, served_time_);
+  lowest_time_ = served_time_ > time ? std::min(lowest_time_, time) : absl::InfiniteFuture();
   return time;
 }
 
-CommitTime CommitClock::get_next_commit_time(absl::Time last_commit_time) {
-  const absl::Time clock_time = read_time();
-  absl::Time time = clock_time;
-  for (const absl::Time bound : {served_time_, last_commit_time + absl::Microseconds(1)}) {
-    if (bound <= clock_time + kMaxClockSkew) time = std::max(time, bound);
-  }
-  return {time, time > clock_time + kTolerance ? std::optional(clock_time) : std::nullopt};
+absl::Time CommitClock::get_next_commit_time(absl::Time last_commit_time) {
+  const absl::Time time = read_time();
+  return std::max(get_later_time(time, served_time_),
+                  get_later_time(time, last_commit_time + absl::Microseconds(1)));
+}
+
+std::optional<TimeRange> CommitClock::find_ambiguous_range(const LogState& state) {
+  const absl::Time time = read_time();
+  const absl::Time end_time = get_next_commit_time(
+      state.history.find_last_commit_time(state.lsn).value_or(absl::UnixEpoch()));
+  const std::optional<TimeRange> recorded = state.history.find_ambiguous_range(time);
+  const absl::Time certain_time =
+      std::max(recorded ? recorded->end_time : time, state.history.horizon_time);
+  if (!is_confirmed(time) || end_time <= certain_time + kTolerance) return std::nullopt;
+  // A client can have read the clock between its step and the first reading here.
+  return TimeRange{std::min(lowest_time_, time) - kTolerance, end_time};
 }
 
 std::optional<absl::Time> CommitClock::find_corrected_time() {

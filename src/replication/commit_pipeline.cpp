@@ -56,15 +56,14 @@ Status check_history(const HistoryState& history, const CommitProposal& proposal
       parse_proposed_message<proto::CommitDescription>(proposal.description));
 }
 
-void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal, CommitTime time,
+void add_commit_record(proto::LogSlot& slot, const CommitProposal& proposal, absl::Time time,
                        bool enters_history) {
   proto::LogRecord& record = add_record(slot, proto::LogRecord::COMMIT, proposal);
   if (is_history_update(proposal)) {
     record.set_type(proto::LogRecord::HISTORY);
     record.set_history_update(proposal.history_update);
   } else {
-    record.set_time(absl::ToUnixMicros(time.time));
-    if (time.clock_time) record.set_clock_time(absl::ToUnixMicros(*time.clock_time));
+    record.set_time(absl::ToUnixMicros(time));
     if (enters_history) {
       record.set_description(proposal.description);
     } else {
@@ -201,6 +200,11 @@ void CommitPipeline::write_next_slot() {
   if (is_writing() || effects_.get_time() >= get_expiry() || lease_.has_contested_slot()) return;
   FENCELINE_ASSERT(log_.get_state().get_epoch() == epoch_ && lease_.get_epoch() == epoch_);
   proto::LogSlot slot = log_.get_state().start_slot(epoch_, options_.writer_id);
+  if (const auto range = lease_.get_clock().find_ambiguous_range(log_.get_state())) {
+    proto::LogRecord& record = *slot.add_records();
+    record.set_type(proto::LogRecord::CLOCK_STEP);
+    encode_time_range(*range, *record.mutable_ambiguous_times());
+  }
   add_transaction_records(slot);
   for (const std::uint64_t sequence : std::exchange(abandoned_sequences_, {})) {
     add_record(slot, proto::LogRecord::ABANDON, {sequence});
@@ -247,8 +251,8 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
   };
   Lsn lsn = log_.get_state().lsn;
   CommitClock& clock = lease_.get_clock();
-  CommitTime commit_time{
-      log_.get_state().history.find_last_commit_time(lsn).value_or(absl::UnixEpoch())};
+  absl::Time commit_time =
+      log_.get_state().history.find_last_commit_time(lsn).value_or(absl::UnixEpoch());
   // A slot has one record that depends on the history, which the applied state can thus validate.
   bool has_history_dependent = false;
   bool has_restore_record = false;
@@ -294,7 +298,7 @@ void CommitPipeline::add_transaction_records(proto::LogSlot& slot) {
       has_history_dependent = true;
       has_restore_record = !is_update;
     }
-    if (!is_update) commit_time = clock.get_next_commit_time(commit_time.time);
+    if (!is_update) commit_time = clock.get_next_commit_time(commit_time);
     add_commit_record(slot, proposal, commit_time, !skips_history || has_restore_record);
     FENCELINE_ASSERT(proposal.on_decision != nullptr);
     open_transactions_.erase(proposal.sequence);

@@ -213,6 +213,7 @@ void LeaseKeeper::watch_lease(const std::optional<proto::Lease>& lease, bool is_
   expiry_ = {};
   unconfirmed_write_time_.reset();
   has_lease_been_lost_ |= is_lost;
+  clock_.compare_with_store();
   // The holder of a deleted or damaged lease still relies on its last renewal.
   const bool is_released = lease ? lease->is_released() : !is_lost;
   const Duration period =

@@ -147,6 +147,12 @@ def test_primary_with_a_wrong_clock_continues_the_time_of_its_predecessor(
         assert [read_amount(writer, time) for time in times] == [0, 1, 2]
 
 
+def find_error_message(connection, time):
+    with expect_error("22023") as raised:
+        read_amount(connection, time)
+    return str(raised.value)
+
+
 def test_time_that_the_primaries_have_shown_twice_is_refused(start_deployment):
     """The first primary has no predecessor, so only the store contradicts its clock."""
     deployment = start_deployment("--lease-period=20s", candidates=0, replicas=0)
@@ -155,6 +161,9 @@ def test_time_that_the_primaries_have_shown_twice_is_refused(start_deployment):
         commit_times = [commit(writer, "CREATE TABLE lines AS SELECT 0 AS amount")]
         ambiguous_times = [take_past_time(writer)]
     with restart_with_offset(deployment, 0) as writer:
+        early_time = take_past_time(writer)
+        # No commit has followed the step.
+        wait_until(lambda: "is ambiguous" in find_error_message(writer, early_time))
         commit_times.append(commit(writer, "UPDATE lines SET amount = 1"))
         ambiguous_times.append(fetch_value(writer, "SELECT now()"))
         commit_times.append(commit(writer, "UPDATE lines SET amount = 2"))
@@ -162,8 +171,7 @@ def test_time_that_the_primaries_have_shown_twice_is_refused(start_deployment):
     restart_with_offset(deployment, 0).close()
     with restart_with_offset(deployment, 0) as connection:
         assert [read_amount(connection, time) for time in commit_times] == [0, 1, 2]
-        with expect_error("22023") as raised:
-            read_amount(connection, ambiguous_times[0])
-        assert "is ambiguous" in str(raised.value)
+        for time in (early_time, *ambiguous_times):
+            assert "is ambiguous" in find_error_message(connection, time)
         with expect_error("22023"):
             connection.execute(f"RESTORE TABLE lines FOR SYSTEM_TIME AS OF '{ambiguous_times[1]}'")

@@ -84,7 +84,7 @@ TEST_F(Clocks, a_jump_of_the_monotonic_clock_postdates_no_commit) {
   EXPECT_FALSE(clock_.find_corrected_time());
   store_offset_ = Seconds(0);
   advance_time();
-  EXPECT_EQ(clock_.get_next_commit_time(kStart).time, true_time_);
+  EXPECT_EQ(clock_.get_next_commit_time(kStart), true_time_);
 }
 
 TEST_F(Clocks, a_successor_with_a_wrong_clock_follows_the_store) {
@@ -108,19 +108,48 @@ TEST_F(Clocks, no_commit_precedes_the_expiry_of_the_former_lease) {
   EXPECT_EQ(measure_error(), Seconds(0));
   const absl::Time renewal_time = true_time_;
   take_over(Seconds(-10), false);
-  const CommitTime commit = clock_.get_next_commit_time(kStart);
-  EXPECT_EQ(commit.time, renewal_time + absl::Milliseconds(900));
-  EXPECT_EQ(commit.clock_time, true_time_ - Seconds(10));
+  EXPECT_EQ(clock_.get_next_commit_time(kStart), renewal_time + absl::Milliseconds(900));
+}
+
+TEST_F(Clocks, a_step_back_is_recorded_once_from_its_lowest_reading) {
+  store_offset_.reset();
+  LogState state;
+  EXPECT_EQ(measure_error(), Seconds(0));
+  EXPECT_FALSE(clock_.find_ambiguous_range(state));
+  const absl::Time served_time = true_time_;
+  wall_offset_ = Seconds(-600);
+  EXPECT_EQ(measure_error(), Seconds(-600));
+  const absl::Time lowest_time = effects_.get_wall_time();
+  advance_time(Seconds(5));
+  state.history.add_ambiguous_range(clock_.find_ambiguous_range(state).value());
+  EXPECT_TRUE(state.history.find_ambiguous_range(lowest_time));
+  EXPECT_FALSE(state.history.find_ambiguous_range(served_time));
+  EXPECT_FALSE(clock_.find_ambiguous_range(state));
+}
+
+TEST_F(Clocks, a_store_that_jumps_at_the_takeover_does_not_overrule_a_standby) {
+  for (const int offset : {600, -600}) {
+    store_offset_ = Seconds(0);
+    advance_time(absl::Minutes(2));
+    proto::Lease lease;
+    clock_.record_in(lease);
+    CommitClock standby(effects_);
+    standby.compare_with_store();
+    store_offset_ = Seconds(offset);
+    advance_time();
+    standby.compare_with_store();
+    standby.continue_from(lease);
+    EXPECT_EQ(standby.read_time(), true_time_);
+  }
 }
 
 TEST_F(Clocks, a_clock_that_was_far_ahead_postdates_no_commit) {
   wall_offset_ = absl::Hours(2);
   advance_time();
-  const absl::Time last_commit_time = clock_.get_next_commit_time(kStart).time;
+  const absl::Time last_commit_time = clock_.get_next_commit_time(kStart);
   take_over(Seconds(0));
-  const CommitTime commit = clock_.get_next_commit_time(last_commit_time);
-  EXPECT_EQ(commit.time, true_time_);
-  EXPECT_FALSE(commit.clock_time);
+  EXPECT_EQ(clock_.get_next_commit_time(last_commit_time), true_time_);
+  EXPECT_FALSE(clock_.find_ambiguous_range(LogState()));
 }
 
 }  // namespace
