@@ -38,7 +38,7 @@ LockTarget make_partition_change_target(const OpenTable& table, std::size_t inde
   return make_row_change_target(table, "partition " + make_partition_target(table, index).element);
 }
 
-/// Each transaction awaits this lock before it first writes in `partition`.
+/// Each transaction awaits this lock before its first lock in `partition`.
 LockTarget make_exclusion_target(const LockTarget& partition) {
   return {LockKind::kExclusion, partition.name, partition.element};
 }
@@ -132,10 +132,10 @@ bool RowLocker::is_excluding_writers() const {
 
 Task<Status> RowLocker::wait_for_admission(const LockUse& lock) {
   if (lock.target.kind != LockKind::kPartition) co_return Status();
-  constexpr std::array kWriteModes{LockMode::kRowExclusive, LockMode::kExclusive};
+  constexpr std::array kPartitionModes{LockMode::kRowShare, LockMode::kRowExclusive,
+                                       LockMode::kShared, LockMode::kExclusive};
   const auto is_held = [&](LockMode mode) { return locks_.holds_lock(lock.target, mode); };
-  if (!std::ranges::contains(kWriteModes, lock.mode) || std::ranges::any_of(kWriteModes, is_held))
-    co_return Status();
+  if (std::ranges::any_of(kPartitionModes, is_held)) co_return Status();
   LockUse admission{make_exclusion_target(lock.target), LockMode::kRowExclusive};
   if (locks_.holds_lock(admission.target, kExclusionMode)) co_return Status();
   co_return co_await wait_for_holders(std::move(admission));

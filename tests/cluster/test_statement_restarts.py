@@ -299,8 +299,8 @@ def test_statement_ends_although_each_run_finds_another_changed_row(sessions, sq
     assert (run_count, deletions[0].result().rowcount) == (4, 1)
 
 
-@pytest.mark.parametrize("wait_clause", ["SKIP LOCKED", "NOWAIT"])
-def test_new_worker_does_not_overtake_a_statement_with_many_restarts(sessions, wait_clause):
+@pytest.mark.parametrize("clause", ["UPDATE SKIP LOCKED", "UPDATE NOWAIT", "SHARE", "KEY SHARE"])
+def test_new_worker_does_not_overtake_a_statement_with_many_restarts(sessions, clause):
     sessions.monitor.execute("INSERT INTO t SELECT g, 1 FROM generate_series(4, 100) g")
     open_worker, new_worker = sessions.connect(), sessions.connect()
     open_worker.execute("BEGIN; DELETE FROM t WHERE id = 4")
@@ -311,7 +311,7 @@ def test_new_worker_does_not_overtake_a_statement_with_many_restarts(sessions, w
             sessions.monitor.execute(f"DELETE FROM t WHERE id = {number}")
             return
         open_worker.execute("DELETE FROM t WHERE id = 100; COMMIT")
-        sql = f"SELECT id FROM t WHERE id > 5 ORDER BY id LIMIT 1 FOR UPDATE {wait_clause}"
+        sql = f"SELECT id FROM t WHERE id > 5 ORDER BY id LIMIT 1 FOR {clause}"
         new_worker.execute("SET lock_timeout = '1ms'")
         selections.append(sessions.start_blocked_statement(new_worker, sql))
 
