@@ -6,11 +6,11 @@ Found by a model-run test. After a recovery point had lost the sequences' positi
 counter, so nothing could write the former one.
 
 **Fix.** The restore succeeds, and the loss passes to the sequence. One that the operator has positioned stays there, or advances to its position at the
-restored version if that is readable. A copy of a lost sequence, or another sequence that has to follow one, is lost too, and fails with 55000 until it
+restored version. If that is lost, it loses its own too (J902). A copy of a lost sequence, or another sequence that has to follow one, is lost too, and fails with 55000 until it
 gets a position. Its new counter ID shares 8 bytes with the lost one, which needs no new field.
 
 **Options.** Starting the copy at the restored version's position would repeat the values that were returned since.
 
-**Cost.** A restore of a dropped table over a new one of its name needs one more `setval`.
+**Cost.** Each such restore needs another `setval`.
 
 **Test.** `tests/faults/test_accepted_losses.py::test_tables_are_restored_after_the_loss_of_the_counters`.

@@ -116,8 +116,42 @@ def test_tables_are_restored_after_the_loss_of_the_counters(start_cluster):
                 insert_row(table)
             connection.execute(f"SELECT setval('{table}_id_seq', 70)")
             assert insert_row(table) == (71,)
-        restore_table("dropped")
-        assert insert_row("dropped") > (71,)
+
+
+def test_restore_passes_on_the_loss_of_the_position_at_its_version(start_cluster):
+    cluster = start_cluster(HISTORY, replicas=0)
+    remedies = {
+        "positioned": "SELECT setval('positioned_id_seq', max(id)) FROM positioned",
+        "truncated": "TRUNCATE truncated RESTART IDENTITY",
+        "replaced": "CREATE SEQUENCE ids; ALTER TABLE replaced ALTER id SET DEFAULT nextval('ids')",
+        "restarted": "SELECT setval('restarted_id_seq', 1, false)",
+    }
+    with cluster.connect() as writer:
+        writer.execute(
+            """CREATE TABLE positioned (id serial); CREATE TABLE truncated (id serial);
+            CREATE TABLE restarted (id serial); CREATE SEQUENCE old_ids;
+            CREATE TABLE replaced (id integer DEFAULT nextval('old_ids'))"""
+        )
+        for table in remedies:
+            lsn = commit_script(
+                writer, f"INSERT INTO {table} VALUES (DEFAULT), (DEFAULT), (DEFAULT)"
+            )
+        writer.execute("DELETE FROM positioned WHERE id > 1; DROP SEQUENCE old_ids CASCADE")
+        writer.execute("TRUNCATE restarted RESTART IDENTITY")
+    objects = copy_database(cluster)
+    database = copy_objects(
+        cluster, "copy", omit_key(objects, list_blocks(objects, "counter_id")[-1])
+    )
+    accept_newest_point(database)
+    with database.connect("candidate", HISTORY) as connection:
+        for table, remedy in remedies.items():
+            connection.execute(remedy)
+            connection.execute(f"RESTORE TABLE {table} FOR SYSTEM_VERSION AS OF {lsn}")
+            with expect_error("55000"):
+                connection.execute(f"INSERT INTO {table} DEFAULT VALUES")
+        connection.execute(remedies["positioned"])
+        insertion = connection.execute("INSERT INTO positioned DEFAULT VALUES RETURNING id")
+        assert insertion.fetchone() == (4,)
 
 
 def test_option_of_a_point_accepts_no_further_loss_of_history(start_cluster):

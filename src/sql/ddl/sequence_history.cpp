@@ -148,6 +148,27 @@ Task<Result<std::optional<Int128>>> SequenceHistory::find_unused_value(
   co_return unused_value;
 }
 
+Task<Result<std::optional<std::string>>> SequenceHistory::find_lost_past_counter(
+    const StatementContext& context, std::span<const TableEntry> sources) const {
+  const std::shared_ptr<const HistoryState> state = context.catalog->get_history();
+  if (state->lost_counter_ids->empty()) co_return std::nullopt;
+  for (const TableEntry& source : sources) {
+    const TableEntry* entry = past_snapshot_->find_table(source.id);
+    if (entry == nullptr) continue;
+    // A recovery point records only the last counter of each sequence.
+    if (past_snapshot_->find_relation(kCounterTableName) == nullptr)
+      co_return *state->lost_counter_ids->begin();
+    CO_ASSIGN_OR_RETURN(const auto version,
+                        co_await context.catalog->load_table(*entry, context.interruption.get()));
+    const std::optional<SequenceDefinition>& sequence = version->definition->sequence;
+    if (!sequence) continue;
+    CO_ASSIGN_OR_RETURN(const auto position, accept_lost_position(co_await read_counter(
+                                                 context, *sequence, *past_snapshot_)));
+    if (!position) co_return sequence->counter_id;
+  }
+  co_return std::nullopt;
+}
+
 Task<Result<std::optional<std::string>>> SequenceHistory::find_lost_counter(
     const StatementContext& context, std::span<const TableEntry> sources) const {
   const std::shared_ptr<const HistoryState> state = context.catalog->get_history();

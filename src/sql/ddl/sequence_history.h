@@ -30,6 +30,10 @@ class SequenceHistory {
   /// follow that source, so `find_unused_value` ignores it.
   Task<Result<std::optional<std::string>>> find_lost_counter(
       const StatementContext& context, std::span<const TableEntry> sources) const;
+  /// Returns a lost counter if the position that one of `sources` had at the former snapshot is
+  /// lost. No position of today is then known to follow the restored rows.
+  Task<Result<std::optional<std::string>>> find_lost_past_counter(
+      const StatementContext& context, std::span<const TableEntry> sources) const;
 
  private:
   /// A position from which setval() has moved a counter.

@@ -84,13 +84,20 @@ Task<Result<std::optional<RestartPosition>>> find_restart_value(
   const std::uint8_t privileges = get_privileges(*context.authorization, relation);
   const bool can_set = sequence.owning_table == table || (privileges & kUpdatePrivilege) != 0;
   if (!can_set) sources = sources.last(1);
-  // The operator has positioned a copy after the values of its original.
-  std::vector<TableEntry> others(sources.begin(), sources.end() - 1);
-  std::erase_if(others, [&](const TableEntry& entry) {
-    return entry.id == sequence.original_id || entry.id == sources.back().id;
-  });
-  CO_ASSIGN_OR_RETURN(const auto lost_id, co_await history.find_lost_counter(context, others));
-  if (lost_id) co_return *lost_id;
+  CO_ASSIGN_OR_RETURN(auto lost_id, co_await history.find_lost_past_counter(context, sources));
+  if (!lost_id) {
+    std::vector<TableEntry> others(sources.begin(), sources.end());
+    std::erase_if(others, [&](const TableEntry& entry) { return entry.id == sources.back().id; });
+    CO_ASSIGN_OR_RETURN(lost_id, co_await history.find_lost_counter(context, others));
+  }
+  if (lost_id && can_set) co_return *lost_id;
+  if (lost_id) {
+    co_return make_error(
+        ErrorCode::kInsufficientPrivilege,
+        "cannot restore: a recovery point has lost the former position of sequence "
+        "\"{}\", and discarding its present one requires UPDATE",
+        sources.back().name.name);
+  }
   CO_ASSIGN_OR_RETURN(const auto value,
                       co_await history.find_unused_value(context, sequence, sources));
   if (!value) co_return std::nullopt;
@@ -434,7 +441,10 @@ class SequenceRestore {
                         co_await history.find_unused_value(context_, copy, sources));
     Int128 value = get_next_value(copy, position.value_or(SequencePosition{copy.first_value}));
     if (unused_value && precedes_value(copy, value, *unused_value)) value = *unused_value;
-    CO_ASSIGN_OR_RETURN(const auto lost_id, co_await history.find_lost_counter(context_, sources));
+    CO_ASSIGN_OR_RETURN(auto lost_id, co_await history.find_lost_past_counter(context_, sources));
+    if (!lost_id) {
+      CO_ASSIGN_OR_RETURN(lost_id, co_await history.find_lost_counter(context_, sources));
+    }
     CO_RETURN_IF_ERROR(
         restart_counter(copy, lost_id ? RestartPosition(*lost_id) : value, entry.name.name));
     // No other table may take the sequence of a clone for the original.
