@@ -4,6 +4,7 @@ Each file records one decision: the problem, the options that were tried, their 
 its decision, and [the manual](../README.md#documentation) describes the present. Start with the first two files below.
 
 [Promises](promises.md) lists what the product promises, by ID. [Bugs](bugs.md) lists every known bug, and links to its `bug-*.md` file.
+[Reports without a reproduction](unconfirmed-reports.md) has the outcome of each other suspicion.
 
 ## Log, takeover and recovery
 
@@ -17,6 +18,7 @@ its decision, and [the manual](../README.md#documentation) describes the present
 - [The backup](backup.md)
 - [`verify` and `reincarnate` at 250 TB](verification-at-scale.md)
 - [Starting format 3](format-3.md)
+- [The cost of the fixes before release 2](cost-of-earlier-fixes.md)
 
 ## Storage and indexes
 

@@ -1,6 +1,6 @@
 # F011: The pool simulator's check of the request limit was too loose
 
-- State: fixed
+- State: partly fixed
 - Test: `tests/unit/pool_simulator/simulation_test.cpp::detects_a_server_without_admission_control`, and the other `detects_` tests of the quota
 
 **Found by** a model-run review of `8a7b04e7`.
@@ -30,5 +30,6 @@ between two 503s by design, within the store's burst.
 
 **What the rules leave open.** A server without contact to the primary may send lookups at the whole limit until the store throttles it, as the manual promises. A read during which the store
 throttled has the timeout of a faulty store.
+A model-run review therefore rated the check stricter than after `8a7b04e7`, but less strict than before it.
 
 **Cost.** None in the product. A quarter of the seeds simulate 5 s more.

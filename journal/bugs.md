@@ -10,37 +10,34 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | ID | Bug | State | Test | Priority |
 |---|---|---|---|---|
 | N01 | [A store that applies both a write of `lease` and a log slot late in one takeover can lose an acknowledged commit](bug-N01-late-conditional-write.md) | open | `tests/unit/simulator/replaced_slot_test.cpp::ExpectedFailureAnOutcomeIsWrongIfTheLeaseIsReplacedToo` | 1 |
-| F614 | [A duplicate upload that the store applies after the object's deletion, at least 10 minutes late, keeps an erased value](bug-F614-orphans-keep-erased-value.md) | partly fixed | `tests/faults/test_open_bugs.py::test_late_duplicate_upload_keeps_no_erased_value` | 2 |
-| H701 | [After an uncommitted `ALTER SEQUENCE`, `ROLLBACK TO` can undo or keep a `setval` where PostgreSQL does the opposite, so values can repeat](bug-H701-savepoint-undoes-setval.md) | partly fixed | `tests/cluster/test_sequence_calls.py::test_setval_belongs_to_the_savepoint_of_the_last_alter_sequence` | 2 |
-| H801 | [A backup of a backup that has lost a log slot succeeds, and lacks the later commits](bug-H801-copy-of-damaged-backup.md) | open | `tests/faults/test_open_bugs.py::test_copy_of_a_backup_with_a_lost_slot_is_refused` | 2 |
-| H802 | [After a commit under a clock that is ahead by up to an hour, later commits are dated in the future, so `AS OF` or `RESTORE` to a time omits them](bug-H802-fast-clock-postdates-commits.md) | open | `tests/faults/test_open_bugs.py::test_past_time_selects_the_rows_of_that_time` | 2 |
-| H805 | [A primary whose clock is behind dates its commits early, so `AS OF` or `RESTORE` to an earlier time can include them](bug-H805-slow-clock-after-last-commit.md) | open | `tests/faults/test_open_bugs.py::test_past_time_selects_the_rows_of_that_time` | 2 |
-| S01 | [A candidate that returns exceeds the store's request limit for a second, and the loss of a zone slows lookups for some seconds](bug-S01-zone-loss-latency.md) | partly fixed | `tests/cluster/test_request_quota.py::test_returning_candidate_stays_within_the_limit` (expected failure) | 2 |
-| F218 | [`ANY`, a correlated `EXISTS` or a shared join over an unbounded recursion runs until its timeout](bug-F218-unbounded-recursion-reads-all-rows.md) | open | `tests/faults/test_open_bugs.py::test_unbounded_recursion_ends_with_its_answer` | 3 |
-| G103 | [`pg_try_advisory_lock` under `EXISTS`, an outer `LIMIT` or a cursor locks more keys than in PostgreSQL](bug-G103-advisory-locks-beyond-limit.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G103]` | 3 |
-| G201 | [`nextval` in a subquery under an outer `LIMIT` skips values](bug-G201-nextval-beyond-limit.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G201]` | 3 |
-| G304 | [After a type change from or to `char(n)`, an `IN` list in a `CHECK` treats trailing spaces unlike PostgreSQL](bug-G304-in-list-after-char-change.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G304]` | 3 |
-| G305 | [A view of a whole row, such as `to_json(t)`, makes `DROP COLUMN` fail with 2BP01](bug-G305-whole-row-blocks-drop-column.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G305]` | 3 |
-| G306 | [A `regtype` constant or the argument of `pg_relation_size` in a view does not follow a rename](bug-G306-names-in-view-constants.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G306]` | 3 |
+| F614 | [A duplicate upload that the store applies after the object's deletion and after a change of the primary keeps an erased value](bug-F614-orphans-keep-erased-value.md) | partly fixed | `tests/faults/test_open_bugs.py::test_late_duplicate_upload_keeps_no_erased_value` | 2 |
+| J105 | [If the loss of a manifest stays unnoticed until its version has expired, a purge leaves its blocks](bug-J105-purge-misses-loss-in-collection.md) | partly fixed | `tests/cluster/test_purge_orphans.py::test_purge_erases_the_blocks_of_a_manifest_that_the_collector_has_missed` | 2 |
+| J707 | [In a view, a table's whole row inside a join with an alias lacks the columns that were added later, and blocks `DROP COLUMN`](bug-J707-whole-row-in-aliased-join.md) | partly fixed | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[J707]` | 2 |
+| J903 | [Many open transactions on tables with megabytes of partition bounds can exceed the documented memory, by up to 32 MiB each](bug-J903-transactions-keep-versions.md) | open | `tests/faults/test_open_bugs.py::test_versions_of_many_open_transactions_stay_within_the_documented_size` | 2 |
+| K309 | [With `--history-retention=0`, an import loads a file again if its rows are copied from another table into an empty target during that import](bug-K309-moved-rows-without-history.md) | partly fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_files_whose_rows_arrive_during_an_import_without_the_history` | 2 |
+| F218 | [A correlated `EXISTS` or a shared join over an unbounded recursion runs until its timeout](bug-F218-unbounded-recursion-reads-all-rows.md) | partly fixed | `tests/faults/test_open_bugs.py::test_unbounded_recursion_ends_with_its_answer` | 3 |
+| G103 | [`pg_try_advisory_lock` in a cursor, a correlated subquery or a shared `WITH` query locks more keys than in PostgreSQL](bug-G103-advisory-locks-beyond-limit.md) | partly fixed | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G103]` | 3 |
+| G201 | [Under an outer `LIMIT`, `nextval` skips values in a correlated subquery, a shared `WITH` query, `VALUES` or `UNION ALL`](bug-G201-nextval-beyond-limit.md) | partly fixed | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G201]` | 3 |
 | H202 | [Behind PgBouncer 1.21 or later, a statement with binary parameters fails with 0A000 after a type change, also for new clients](bug-H202-type-change-behind-pooler.md) | open | `tests/faults/test_open_bugs.py::test_statement_that_is_described_again_accepts_the_described_type` | 3 |
-| H605 | [`RESTORE` advances a sequence to a position that only an earlier `setval` had reached](bug-H605-restore-advances-too-far.md) | partly fixed | `tests/cluster/test_restore_meaning.py::test_restore_ignores_a_position_that_only_setval_has_reached` | 3 |
-| H803 | [After a recovery point has lost the sequences' positions, `RESTORE` of a table with a sequence can fail with 55000](bug-H803-restore-after-lost-counters.md) | open | `tests/faults/test_open_bugs.py::test_table_is_restored_after_the_loss_of_the_counters` | 3 |
+| J209 | [A restore replaces a partition's own `nextval` default by the parent's, with a warning instead of an error](bug-J209-restore-drops-partition-default.md) | partly fixed | `tests/cluster/test_dumped_defaults.py::test_restore_keeps_or_refuses_another_default_from_the_same_sequence` | 3 |
+| J210 | [PostgreSQL's dump fails with 0A000 if a partition is newer than its table's `NOT VALID` check](bug-J210-restore-of-unvalidated-check.md) | open | `tests/cluster/test_dumped_defaults.py::test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check` | 3 |
+| J705 | [`RESTORE` to a position at which a sequence was at its limit exhausts that sequence](bug-J705-restore-undoes-restart-after-setval.md) | partly fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_ignores_an_earlier_setval_to_the_limit` | 3 |
+| J709 | [A purge of a dropped partition's name misses the partition if a table has also had that name](bug-J709-purge-of-partition-with-namesake.md) | open | `tests/cluster/test_purge_scope.py::test_purge_of_a_dropped_partition_is_refused_although_a_table_had_its_name` | 3 |
+| J801 | [`(SELECT currval(...))` after `nextval` of that sequence fails with 0A000, even in a branch that no row takes](bug-J801-unused-subquery-refuses-sequence-call.md) | partly fixed | `tests/cluster/test_sequence_calls.py::test_subquery_reads_a_sequence_in_the_order_of_postgresql` | 3 |
+| K503 | [An upsert that changes a key fails with 21000 if a later row proposes the former key](bug-K503-upsert-of-former-key.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[K503]` | 3 |
 | L86 | [On a MinIO bucket with versioning or Object Lock, each commit slows later ones, until lease renewals can time out](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` | 3 |
 | L87 | [If the store fails just after a commit, a server with another `--endpoint` than the primary's stops answering from its cache after `--max-staleness`](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` | 3 |
 | Q41 | [Volatile functions in some positions, and a repeated empty grouping set in a correlated subquery, fail with 0A000](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` | 3 |
+| S01 | [The loss of a zone slows lookups for some seconds](bug-S01-zone-loss-latency.md) | partly fixed | `None: it shows only in the benchmark at full size` | 3 |
 | S02 | [A cluster that starts with empty caches under full load refuses queries with 40001 until they have filled](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) | 3 |
 
 ### Checks, documents and reports without a reproduction
 
 | ID | Subject | State |
 |---|---|---|
-| F002 | One of 40 replicas vanished in a warm-up, and its log was lost | open, not reproduced |
-| F003 | A replica held up to 2.5 GB with a memory cache of 512 MiB, and the primary grows 0.4 MiB a simulated month | open, not measured since F912 and F914 |
-| F008 | The manual contradicts itself | partly fixed: C4, C6 and C9 to C13, and 9, 10 and 14 of the second list |
-| F011 | The pool simulator's check of the request limit is too loose | open |
-| F012 | `test_lost_replica_causes_no_store_reads_of_exchanged_data` retries 40001 | open |
-| F013 | The expected failures of S01, S02 and L87 are not strict | partly fixed: M94 passes, and the simulator detects T91 |
-| F014 | Some tests fail only now and then, one of them under ThreadSanitizer | open |
+| F002 | [One of 40 replicas vanished in a warm-up](bug-F002-replica-vanished-without-log.md) | not reproduced; load runs now keep each log and exit status |
+| F011 | [The pool simulator's check of the request limit](bug-F011-pool-simulator-limit-too-loose.md) | partly fixed: it does not bound a server without a primary before the store throttles |
+| F014 | [Some tests failed only now and then](bug-F014-intermittent-test-failures.md) | not reproduced |
 | V261, V262, V321, V322, V323, V324, V351 | Found on a branch that no longer exists. Nothing is known of them, except that V321 was a remainder of V231, and may be F805 | unknown |
 
 ## Fixed: since release 3
@@ -48,10 +45,14 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | ID | Bug | State | Test |
 |---|---|---|---|
 | F001 | [A recovered database could not be verified or backed up for up to 7 days](bug-F001-recovered-database-not-backed-up.md) | fixed | `tests/faults/test_accepted_losses.py::test_recovered_database_is_verified_and_backed_up_at_once` |
+| F003 | [Full caches made a server exceed its documented memory](bug-F003-caches-exceed-resident-bound.md) | fixed | `tests/faults/test_full_caches.py::test_versions_of_another_size_replace_dropped_ones` |
 | F004 | [A proposed version had another definition than its locked table](bug-F004-proposal-with-former-definition.md) | fixed | `tests/faults/test_late_definitions.py::test_no_writer_builds_on_a_proposal_with_the_former_definition` |
 | F005 | [`CREATE INDEX CONCURRENTLY` reported 25006 for an index that exists](bug-F005-index-build-reported-no-change.md) | fixed | `tests/cluster/test_terminated_commits.py::test_index_build_that_loses_its_primary_reports_that_the_index_exists` |
 | F006 | [ALTER TABLE ONLY changes the partitions too](bug-F006-only-changes-partitions.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[only_parent]` |
 | F007 | [benchmark_lookups.py divided by zero](bug-F007-lookup-benchmark-divides-by-zero.md) | fixed | `scripts/benchmark_lookups.py --tables queries` |
+| F008 | [The manual contradicted itself in 29 places](bug-F008-manual-contradicts-itself.md) | fixed |  |
+| F012 | [The test of a lost replica accepted a temporary miss](bug-F012-lost-replica-test-retries.md) | fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` |
+| F013 | [The expected failures of S01, S02 and L87 were not strict](bug-F013-expected-failures-not-strict.md) | fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` |
 | F015 | [A fault that was meant for a COMMIT slot could hit its INTENT](bug-F015-commit-fault-hits-intent.md) | fixed | `tests/tools/test_store_emulator.py::test_rule_selects_the_first_slot_with_a_record_type` |
 | F101 | [A statement with a volatile subquery changed no row after a wait](bug-F101-volatile-choice-after-wait.md) | fixed | `tests/cluster/test_statement_restarts.py::test_volatile_choice_takes_a_row_after_a_wait` |
 | F102 | [An UPDATE lost its row after a wait for a lock and then for memory](bug-F102-restart-for-memory-kept-keys.md) | fixed | `tests/cluster/test_statement_restarts.py::test_restart_for_memory_finds_a_row_with_a_new_key` |
@@ -216,6 +217,9 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | G301 | [NO MAXVALUE with a new type fails on a descending sequence](bug-G301-sequence-limit-after-type-change.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
 | G302 | [Malformed intervals are accepted](bug-G302-malformed-intervals.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[interval_input]` |
 | G303 | [A generated column that is a literal follows the session's zone](bug-G303-generated-literal-follows-session.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
+| G304 | [An IN list in a CHECK changed its meaning with char(n)](bug-G304-in-list-after-char-change.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[converted_checks]` |
+| G305 | [A view of a whole row blocks DROP COLUMN](bug-G305-whole-row-blocks-drop-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[view_rows]` |
+| G306 | [A name in a constant of a view does not follow a rename](bug-G306-names-in-view-constants.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[view_constants]` |
 | G401 | [Frequent purges stop the clock of the history](bug-G401-purges-stop-history-clock.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_erases_the_objects_of_a_lost_history_segment` |
 | G501 | [Import and export denied that a partition table exists](bug-G501-transfer-of-unlisted-partition.md) | fixed | `tests/cluster/transfer/test_export_history.py::test_transfers_a_partition_table_that_the_catalogs_omit` |
 | G502 | [`SET DEFAULT` refused `IS NULL`, `NOT LIKE` and `COLLATE`](bug-G502-set-default-with-keyword.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_restores_defaults_with_keyword_operators` |
@@ -264,13 +268,92 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | H602 | [RESTORE can exhaust the sequence of another user](bug-H602-restore-moves-foreign-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_moves_no_sequence_of_another_user` |
 | H603 | [A restored table and its staging table get different sequences](bug-H603-restored-tables-split-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_table_and_its_staging_table_share_their_sequence_again` |
 | H604 | [RESTORE misses an owned sequence without a default, and a reversed one](bug-H604-restore-misses-owned-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_owned_sequence_follows_the_restored_values` |
+| H605 | [RESTORE advances an unrelated sequence, or past a corrected setval](bug-H605-restore-advances-too-far.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_skips_a_set_position_below_the_limit` |
 | H606 | [RESTORE PARTITION misses a rewrite by release 3 across a drop](bug-H606-unrecorded-rewrite-of-dropped-table.md) | fixed | `tests/cluster/test_release_3_history.py::test_partition_is_restored_only_without_a_rewrite` |
 | H607 | [RESTORE misses more expressions over a recreated enum](bug-H607-restore-ignores-named-enum.md) | fixed | `tests/cluster/test_restore_meaning.py::test_expression_that_names_a_recreated_enum_is_validated` |
+| H701 | [ROLLBACK TO SAVEPOINT undid setval after an earlier ALTER SEQUENCE](bug-H701-savepoint-undoes-setval.md) | fixed | `tests/cluster/test_sequence_calls.py::test_setval_belongs_to_the_savepoint_of_the_last_alter_sequence` |
 | H702 | [nextval repeated values after ALTER SEQUENCE and setval in one transaction](bug-H702-setval-after-alter-repeats-values.md) | fixed | `tests/cluster/test_sequence_calls.py::test_setval_after_alter_sequence_repeats_no_value_of_another_session` |
 | H703 | [ATTACH refuses a default that a dump gives the parent later](bug-H703-dump-with-owned-sequence-default.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_dump_restores_the_default_of_a_partition` |
 | H704 | [FROM ONLY returns the rows of all partitions](bug-H704-only-reads-partitions.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_only_follows_the_kind_in_the_catalogs` |
 | H705 | [A type change validates a CHECK that its statement drops](bug-H705-check-of-dropped-column-validated.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
+| H801 | [A backup of a backup with a lost slot lacked the later commits](bug-H801-copy-of-damaged-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_copy_of_a_backup_with_a_lost_slot_is_refused` |
+| H802 | [One commit under a fast clock postdated the later ones](bug-H802-fast-clock-postdates-commits.md) | fixed | `tests/faults/test_history_clocks.py::test_past_time_selects_the_rows_of_that_time` |
+| H803 | [RESTORE failed after the loss of the sequence counters](bug-H803-restore-after-lost-counters.md) | fixed | `tests/faults/test_accepted_losses.py::test_tables_are_restored_after_the_loss_of_the_counters` |
 | H804 | [A damaged identity in the target stopped every backup](bug-H804-damaged-identity-of-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_next_run_repairs_each_lost_or_damaged_object_of_the_log` |
+| H805 | [A slow clock changed AS OF a time after the last commit](bug-H805-slow-clock-after-last-commit.md) | fixed | `tests/faults/test_history_clocks.py::test_primary_with_a_wrong_clock_continues_the_time_of_its_predecessor` |
+| J101 | [A volatile OFFSET or LIMIT was evaluated several times](bug-J101-volatile-offset-evaluated-twice.md) | fixed | `tests/cluster/test_sequence_calls.py::test_limit_and_offset_are_evaluated_once` |
+| J102 | [Among equal workers of `LIMIT 1 FOR UPDATE`, some got no job](bug-J102-queue-worker-starves.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
+| J103 | [Beside a statement with many restarts, `SKIP LOCKED` skipped free rows](bug-J103-exclusion-blocks-unrelated-rows.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
+| J104 | [A `latest` read without `lease` took a truncated slot for the end of the log](bug-J104-stale-latest-read-without-lease.md) | fixed | `tests/faults/test_late_checkpoint.py::test_latest_read_without_the_lease_takes_no_truncated_slot_for_the_end` |
+| J106 | [The definitions of an open transaction were outside the memory budget](bug-J106-uncommitted-bounds-outside-budget.md) | fixed | `tests/cluster/test_long_definitions.py::test_uncommitted_bounds_count_towards_the_budget` |
+| J201 | [Batches that share a commit let an import double restored rows](bug-J201-shared-commit-hides-copy.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_entry_without_a_batch_hides_no_other_copy` |
+| J202 | [A rename beside ADD PARTITION lets an import double a rebuilt table's rows](bug-J202-rename-hides-copied-rows.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_files_of_a_rebuilt_table` |
+| J203 | [The deletion of a partition's or a parent's entry leaves the other one](bug-J203-deleted-entry-leaves-counterpart.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_corrected_file_loads_after_the_deletion_of_either_entry` |
+| J204 | [`pg_restore --jobs` attached a partition's key before it existed](bug-J204-parallel-restore-attaches-key-early.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_has_the_dependencies_of_postgresql` |
+| J205 | [A dump did not restore if a partition's default replaced that of a domain](bug-J205-domain-default-refuses-partition.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_restore_accepts_a_partition_whose_default_replaces_that_of_a_domain` |
+| J206 | [The documented restore of large tables failed on a `NOT VALID` check](bug-J206-large-restore-checks-old-rows.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_documented_restore_of_large_tables_keeps_rows_that_precede_a_check` |
+| J207 | [After a dump, an import skips the files of a dropped table of the same name](bug-J207-entries-of-dropped-namesake.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_the_entries_of_a_namesake_in_another_database` |
+| J208 | [`key_column_usage` took quadratic time in the number of tables](bug-J208-key-column-usage-is-quadratic.md) | fixed | `tests/cluster/test_partition_catalogs.py::test_key_columns_do_not_pair_the_equal_names_of_all_tables` |
+| J211 | [Overlapping imports into two tables refuse every later one](bug-J211-overlapping-imports-refused.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_batch_that_spans_the_entry_of_another_table_is_its_own` |
+| J301 | [A purge misses the staging table of rows that moved between partitions](bug-J301-purge-misses-moved-rows.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_follows_rows_between_partitions` |
+| J302 | [An early purge keeps a later one from erasing the objects of a damaged table](bug-J302-early-purge-ends-orphan-search.md) | fixed | `tests/cluster/test_purge_orphans.py::test_early_purge_leaves_the_search_for_orphans_to_a_later_one` |
+| J303 | [A restored table takes a copy of its sequence that another user owns](bug-J303-restore-takes-foreign-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_identity_does_not_take_the_copy_of_another_user` |
+| J304 | [RESTORE advances a sequence past an unrelated one that has had its name](bug-J304-restore-follows-namesake-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_dropped_sequence_of_the_same_name_is_no_copy` |
+| J305 | [Restored tables that shared a sequence return the same IDs](bug-J305-restored-tables-split-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_tables_share_a_sequence_although_one_had_got_a_new_one` |
+| J306 | [RESTORE PARTITION misses some rewrites by release 3](bug-J306-restore-misses-rewrite-of-release-3.md) | fixed | `tests/cluster/test_release_3_history.py::test_rewrite_of_an_empty_or_an_intermediate_table_is_noticed` |
+| J307 | [A damaged unused manifest makes each purge of its table fail](bug-J307-damaged-unused-tree-blocks-purge.md) | fixed | `tests/cluster/test_purge_orphans.py::test_purge_erases_the_blocks_of_a_damaged_unused_manifest` |
+| J401 | [A subquery read the previous row's currval](bug-J401-subquery-overtakes-sequence-call.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_that_would_overtake_a_sequence_call_is_refused` |
+| J402 | [A type change validated keys and generated columns that its statement drops](bug-J402-type-change-validates-dropped-constraints.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
+| J403 | [A second setval after ALTER SEQUENCE repeated the values of other sessions](bug-J403-second-setval-repeats-values.md) | fixed | `tests/cluster/test_sequence_calls.py::test_second_setval_cannot_return_to_the_values_of_other_sessions` |
+| J404 | [A filter reordered the rows of a set-returning function](bug-J404-filter-reorders-function-rows.md) | fixed | `tests/cluster/test_function_rows.py::test_filter_keeps_the_order_of_the_elements` |
+| J405 | [jsonb_array_elements in FROM needed a copy of the document for each element](bug-J405-elements-copy-their-document.md) | fixed | `tests/cluster/test_function_rows.py::test_elements_need_no_copy_of_their_document` |
+| J501 | [A time between a step back of the clock and the next commit was not refused](bug-J501-time-before-next-commit.md) | fixed | `tests/faults/test_history_clocks.py::test_time_that_the_primaries_have_shown_twice_is_refused` |
+| J502 | [A wrong `Date` during a takeover overruled a correct clock](bug-J502-wrong-date-at-takeover.md) | fixed | `tests/unit/replication/commit_clock_test.cpp::a_store_that_jumps_at_the_takeover_does_not_overrule_a_standby` |
+| J503 | [A late upload of a failed statement kept an erased value](bug-J503-late-upload-of-failed-statement.md) | fixed | `tests/faults/test_late_uploads.py::test_upload_of_a_failed_statement_that_lands_after_both_sweeps_is_deleted` |
+| J504 | [A backup lacked the blocks of a returned manifest](bug-J504-blocks-of-returned-manifest.md) | fixed | `tests/faults/test_accepted_losses.py::test_blocks_of_a_returned_manifest_reach_the_backup_through_its_successor` |
+| J601 | [With a `lock_timeout`, `SKIP LOCKED` skipped free rows](bug-J601-lock-timeout-skips-free-rows.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
+| J602 | [Queue workers got 40P01 beside a producer that updates their counter](bug-J602-exclusion-causes-deadlocks.md) | fixed | `tests/cluster/test_statement_restarts.py::test_delay_of_a_new_writer_causes_no_deadlock` |
+| J603 | [Beside a worker with `NOWAIT`, a statement restarted for ever and delayed all other writers](bug-J603-nowait-prolongs-exclusion.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
+| J604 | [A restore dropped a partition's `nextval` default without a warning](bug-J604-restore-drops-nextval-default.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_restore_reports_a_replaced_default` |
+| J605 | [Domains were outside the memory budget and the version cache](bug-J605-domains-outside-budget.md) | fixed | `tests/cluster/test_long_definitions.py::test_uncommitted_domains_count_towards_the_budget` |
+| J606 | [An open transaction kept evicted table versions outside the budget](bug-J606-transaction-keeps-versions-outside-budget.md) | fixed | `tests/cluster/test_long_definitions.py::test_versions_that_a_transaction_keeps_count_towards_the_budget` |
+| J701 | [RESTORE ignores the setval that followed the load of the restored rows](bug-J701-restore-ignores-setval-of-restored-rows.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_skips_a_set_position_below_the_limit` |
+| J702 | [DROP TABLE and RESTORE in one transaction repeat IDs](bug-J702-drop-and-restore-in-one-transaction.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_skips_the_values_of_a_copy_that_its_transaction_has_dropped` |
+| J703 | [A column's new sequence splits a shared one at a restore](bug-J703-owned-successor-splits-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_sequence_of_another_column_does_not_replace_a_shared_one` |
+| J704 | [RESTORE takes the serial sequence of an unrelated table](bug-J704-restore-spreads-wrong-default.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_sequence_of_another_column_does_not_replace_a_shared_one` |
+| J706 | [A cached plan misses the rename of a table in a view's constant](bug-J706-cached-view-plan-keeps-name.md) | fixed | `tests/cluster/test_view_dependencies_on_names.py::test_cached_plan_follows_the_rename_of_a_named_table` |
+| J708 | [The statement in import's error confirms a discarded file](bug-J708-confirmation-copies-discarded-file.md) | fixed | `tests/cluster/transfer/test_import_archive.py::test_confirmation_omits_a_discarded_file` |
+| J710 | [One corrupt read lets a purge delete the blocks of another table](bug-J710-corrupt-read-deletes-live-blocks.md) | fixed | `tests/cluster/test_purge_orphans.py::test_corrupt_read_deletes_no_block_of_another_table` |
+| J711 | [A purge leaves the blocks of a manifest that reads as corrupt only in its plan](bug-J711-corrupt-reads-leave-erased-value.md) | fixed | `tests/cluster/test_purge_orphans.py::test_corrupt_reads_leave_no_erased_value` |
+| J712 | [RESTORE PARTITION misses a rewrite by release 3 beside a TRUNCATE or a first INSERT](bug-J712-rewrite-beside-row-change.md) | fixed | `tests/cluster/test_release_3_history.py::test_rewrite_beside_a_truncation_is_noticed` |
+| J802 | [An assigned subquery or a WITH query read the previous currval](bug-J802-assigned-subquery-overtakes-sequence-call.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_that_would_overtake_a_sequence_call_is_refused` |
+| J803 | [The column of jsonb_array_elements in FROM was not named value](bug-J803-json-elements-lack-value-column.md) | fixed | `tests/cluster/test_function_rows.py::test_column_of_json_elements_is_named_value` |
+| J804 | [UPDATE ... FROM expanded documents that join no target row](bug-J804-update-expands-unjoined-documents.md) | fixed | `tests/cluster/test_function_rows.py::test_change_expands_only_the_documents_of_its_target_rows` |
+| J805 | [USING could not read a generated column whose input its statement drops](bug-J805-using-cannot-read-cascaded-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
+| J901 | [Beside a worker with `FOR SHARE`, a statement restarted for ever and delayed all other writers](bug-J901-for-share-prolongs-exclusion.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
+| J902 | [After the loss of the counters, RESTORE left a sequence below the restored rows](bug-J902-restore-after-lost-counters-repeats-ids.md) | fixed | `tests/faults/test_accepted_losses.py::test_restore_passes_on_the_loss_of_the_position_at_its_version` |
+| J904 | [A domain took twice its counted size](bug-J904-domains-take-twice-their-size.md) | fixed | `tests/cluster/test_long_definitions.py::test_uncommitted_domains_count_towards_the_budget` |
+| K101 | [An object that returned to the source never reached the backup](bug-K101-returned-object-not-backed-up.md) | fixed | `tests/faults/test_accepted_losses.py::test_object_that_returns_to_the_source_reaches_the_backup` |
+| K102 | [A backup of a busy source with a damaged object never gave up](bug-K102-blocked-backup-never-ends.md) | fixed | `tests/faults/test_backup_damage.py::test_new_commits_do_not_prolong_a_run_that_meets_a_damaged_object` |
+| K103 | [A replica of a backup with a lost slot answered from before the gap](bug-K103-replica-of-damaged-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_replica_refuses_a_backup_with_a_lost_slot` |
+| K104 | [A purge was counted before the sweep of a crashed primary's uploads](bug-K104-purge-counted-before-sweep.md) | fixed | `tests/faults/test_late_uploads.py::test_purge_is_counted_after_the_sweep_of_a_crashed_primary` |
+| K201 | [lastval ignored the removal of its sequence and of the privilege](bug-K201-lastval-ignores-drop-and-revoke.md) | fixed | `tests/cluster/test_sequence_calls.py::test_lastval_needs_its_sequence_and_a_privilege` |
+| K202 | [IN compared a volatile operand in another order than PostgreSQL](bug-K202-order-of-in-comparisons.md) | fixed | `tests/cluster/test_sequence_calls.py::test_volatile_operand_of_in_is_compared_in_the_order_of_postgresql` |
+| K203 | [FOR UPDATE with WITH TIES did not lock the rows that OFFSET skips](bug-K203-with-ties-skips-unlocked-rows.md) | fixed | `tests/cluster/test_lock_waits.py::test_rows_before_the_offset_are_locked` |
+| K204 | [first_value over a window lost the order of a sorted input](bug-K204-window-loses-order-of-peers.md) | fixed | `tests/cluster/test_row_order.py::test_window_reads_peers_in_the_order_of_its_sorted_input` |
+| K301 | [An import doubled the rows of a staging table whose entries were deleted](bug-K301-deleted-staging-entries.md) | fixed | `tests/cluster/transfer/test_import_archive.py::test_refuses_files_of_a_staging_table_without_entries` |
+| K302 | [The purge of a dropped table's partition succeeds and purges nothing](bug-K302-purge-of-partition-of-dropped-table.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_names_the_dropped_table_of_a_partition` |
+| K303 | [An unqualified name misses the history of a dropped schema](bug-K303-history-of-dropped-schema.md) | fixed | `tests/cluster/test_past_reads.py::test_name_of_a_partition_in_a_dropped_schema_precedes_that_of_a_later_schema` |
+| K304 | [RESTORE PARTITION is refused after release 3 has added a key](bug-K304-restore-refused-after-key-of-release-3.md) | fixed | `tests/cluster/test_release_3_history.py::test_partition_is_restored_across_a_new_key` |
+| K305 | [A generated key name repeats that of another constraint](bug-K305-generated-key-name-repeats.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[generated_key_names]` |
+| K306 | [An open CREATE TABLE ... LIKE blocks the restart of its source's sequence](bug-K306-default-blocks-restart.md) | fixed | `tests/cluster/test_sequence_name_locks.py::test_open_copy_of_a_default_does_not_delay_a_restart` |
+| K307 | [A restored identity column keeps a narrower sequence](bug-K307-restored-identity-keeps-narrow-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_identity_sequence_gets_the_restored_type_of_its_column` |
+| K308 | [RESTORE TABLE says that a partition did not exist](bug-K308-restore-of-partition-table-names-no-parent.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_of_a_partition_table_names_its_parent` |
+| K310 | [A restore by an owner without USAGE leaves a sequence that repeats IDs](bug-K310-restore-without-usage-repeats-ids.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_without_usage_is_refused_if_ids_would_repeat` |
+| K311 | [A restored sequence shows a last_value beyond its limit](bug-K311-restored-sequence-beyond-limit.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_exhausted_sequence_is_restored_at_its_limit` |
+| K401 | [Table versions held map pages that no cache counted](bug-K401-map-pages-outside-the-cache.md) | fixed | `tests/unit/cache/memory_cache_test.cpp::bounds_the_map_pages_that_its_table_versions_hold` |
+| K501 | [JSON functions expanded a value outside the memory budget](bug-K501-json-functions-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_expanded_value_stays_within_the_documented_size` |
+| K502 | [An error that quoted a large value took 40 times its size](bug-K502-error-message-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_expanded_value_stays_within_the_documented_size` |
 | M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_blocking_build_of_a_large_partition_stays_within_the_documented_size` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[outer_join_subqueries]` |
 | Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | fixed | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |

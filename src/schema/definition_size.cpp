@@ -67,8 +67,10 @@ struct SizeCounter {
 }  // namespace
 
 std::size_t get_memory_size(const TableDefinition& definition) {
-  return SizeCounter{.min_type_size = definition.user_type ? 0 : kMinLargeTypeSize}
-      .count_definition(definition);
+  if (!definition.user_type)
+    return SizeCounter{.min_type_size = kMinLargeTypeSize}.count_definition(definition);
+  // An interned type also has its serialized form as its key.
+  return 2 * get_expanded_size(definition);
 }
 
 std::size_t get_expanded_size(const TableDefinition& definition) {

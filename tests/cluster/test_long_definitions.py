@@ -77,7 +77,8 @@ def test_uncommitted_domains_count_towards_the_budget(start_cluster):
         with expect_error("53200"), connection.transaction():
             for index in range(112):
                 connection.execute(f"CREATE DOMAIN wide_{index} AS text {checks}")
-        assert index > 10
+        # Each takes 1.2 MB with its serialized form.
+        assert 10 < index < 56
 
 
 @pytest.mark.uninstrumented("creates 100 MiB of bounds")

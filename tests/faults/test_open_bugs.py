@@ -1,6 +1,8 @@
 """Expected failures. The fix of each bug moves its test to the file of its subject."""
 
+import contextlib
 import struct
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -77,6 +79,12 @@ def run_script(system, script):
 
 
 DIFFERENT_SCRIPTS = {
+    "J707": """CREATE TABLE t AS SELECT 1 AS id;
+        CREATE VIEW v AS SELECT d FROM (t JOIN LATERAL (SELECT to_json(t) d) l ON true) j;
+        ALTER TABLE t ADD note text; TABLE v""",
+    "K503": """CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+        INSERT INTO t VALUES (1), (1) ON CONFLICT (id) DO UPDATE SET id = 2;
+        SELECT id FROM t ORDER BY id""",
     "G103": """DECLARE c CURSOR FOR SELECT pg_try_advisory_xact_lock(n)
         FROM generate_series(1, 5) n; FETCH 1 FROM c;
         SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'""",
@@ -92,3 +100,23 @@ DIFFERENT_SCRIPTS = {
 def test_script_has_the_outcome_of_postgresql(cluster, postgres, bug_id):
     script = DIFFERENT_SCRIPTS[bug_id]
     assert run_script(cluster, script) == run_script(postgres, script)
+
+
+@pytest.mark.slow
+@expect_failure("J903: each transaction keeps 32 MiB of versions outside the budget")
+def test_versions_of_many_open_transactions_stay_within_the_documented_size(start_cluster):
+    cluster = start_cluster("--query-memory=128MiB", "--memory-cache=16MiB", replicas=0)
+    values = ", ".join(f"repeat('a', 8000) || {index}" for index in range(1000))
+    with cluster.connect() as connection:
+        for index in range(150):
+            connection.execute(
+                f"""CREATE TABLE t{index} (code text) PARTITION BY LIST (code);
+                ALTER TABLE t{index} ADD PARTITION codes FOR VALUES IN ('b', {values})"""
+            )
+    with contextlib.ExitStack() as stack, contextlib.suppress(psycopg.errors.OutOfMemory):
+        for index in range(150):
+            if index % 3 == 0:
+                writer = stack.enter_context(contextlib.closing(cluster.connect(autocommit=False)))
+            writer.execute(f"INSERT INTO t{index} VALUES ('b')")
+    status = Path(f"/proc/{cluster.get_process_id('candidate-1')}/status").read_text()
+    assert int(status.partition("VmHWM:")[2].split()[0]) >> 10 < 16 + 768 + 2.5 * 128

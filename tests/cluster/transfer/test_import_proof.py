@@ -109,7 +109,13 @@ def test_batch_that_spans_the_entry_of_another_table_is_its_own(cluster, databas
     assert source.read_rows() == [(1, 0), *MONTH_ROWS]
 
 
-def test_refuses_files_whose_rows_arrive_during_an_import_without_the_history(start_cluster):
+OLDER_ENTRY = pytest.mark.xfail(reason="K309: no history", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("is_entry_older", [False, pytest.param(True, marks=OLDER_ENTRY)])
+def test_refuses_files_whose_rows_arrive_during_an_import_without_the_history(
+    start_cluster, is_entry_older
+):
     cluster = start_cluster("--history-retention=0", replicas=0)
     if cluster.store:
         cluster.store.set_listing_delay(0)
@@ -120,12 +126,15 @@ def test_refuses_files_whose_rows_arrive_during_an_import_without_the_history(st
         source = ObjectSource(cluster, database)
         source.write_objects(MONTH_FILES)
         batches = []
+        if is_entry_older:
+            source.run_import(key="month=2", table="source")
 
         def copy_before_second_batch(data):
             if b"BEGIN ISOLATION" in data:
                 batches.append(data)
                 if len(batches) == 2:
-                    source.run_import(key="month=2", table="source")
+                    if not is_entry_older:
+                        source.run_import(key="month=2", table="source")
                     database.execute("INSERT INTO target TABLE source")
             return data
 

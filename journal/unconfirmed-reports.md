@@ -1,0 +1,61 @@
+# Reports without a reproduction
+
+Model-run tests saw each of these once, or inferred it from the code. Each was then tried, unless it says otherwise. One that repeated has an ID in [the list of bugs](bugs.md).
+
+## Fixed
+
+| Subject | IDs |
+|---|---|
+| The log and backups | F107, F713, H801, J104, J504, K101 to K104 |
+| Locks and restarts | F119, G101, G102, K203 |
+| Queries and sequences | G301, G302, K201, K202, K204 |
+| Definitions | F413, G304 to G306, H705, K305, K306 |
+| History and erasure | F602, F603, J301, K302 to K304, K307, K308, K310, K311 |
+| Dumps and import | F810, F811, F814, G503, G504, K301 |
+| Memory and limits | F901, F908, F909, F914, K501, K502 |
+
+The two conditionals whose unselected branch GCC 14.3 could have evaluated unsafely are rewritten.
+G103, G201, H202, K309 and K503 repeated, and are still open.
+
+## Did not repeat, or equal PostgreSQL
+
+- `SET id = id + 10` beside an insertion of row 11; two insertions of a parent that has only a unique key; an upsert that moves a referenced row.
+- A `CHECK` or default that casts to an enum, beside `DROP TYPE` or a rename; a `CHECK` after a change of an array's type.
+- `pg_advisory_unlock` in `RETURNING` after a wait; `pg_try_advisory_lock` after `OR`; `currval` through a portal with a row limit.
+- A restore with domains and generated columns; a restored sequence that an unrelated column owns.
+- `fenceline_erased_purges` while a replica cannot load a version.
+- `pg_dump` of a partition with the name of a type; a negative count in a binary array.
+- `pg_restore --clean` of a partitioned table reports one error, as in PostgreSQL, and restores everything.
+- 1,000 uses of a large enum fail with 53200 within the documented memory. A correlated `jsonb_agg` over 100,000 groups succeeds.
+
+## Repeated, without a loss or a wrong value
+
+| Report | Assessment |
+|---|---|
+| Sequence values are skipped after a wait, in an unused subquery, or after a rolled-back `ALTER SEQUENCE` | Gaps only; documented |
+| Another session's `nextval` precedes an uncommitted `RESTART` | Documented |
+| `ATTACH` accepts an identity after its sequence was set back by hand | The user has declared it unused |
+| `CREATE TABLE AS` gives 23502 for a NULL under a `NOT NULL` domain | An exchange relies on that proof |
+| `INSERT` into a default partition by name fails with 54001 beyond 10,000 gaps | The limit on conditions; the parent accepts the row |
+| `GRANT` on an empty schema's tables delays `DROP USER` | The wait is documented, and its error names the blocker |
+| `'allballs'`, `'1-0.5'::interval`, `'_varchar'::regtype`, the year 294276 and `SET a[1]` are refused | Clear errors |
+| `'1:02 1.25 days'` keeps the fraction of the day, which PostgreSQL drops | The value is that of the text |
+| A correlated `ORDER BY ... LIMIT 1` is slow for thousands of rows | Speed |
+| `export` omits generated columns | Documented |
+
+## Only read
+
+- A backup that ends in an open intent refuses later times with 40001. That is right, since the commit can precede them.
+- A promotion above `--max-verified-size` does not check the history, and a replica can exit after a contested slot. The manual says both.
+- A structure change discards a table's first index merge, and ascending keys can divide an index unevenly. Both only cost speed.
+- A retired backup's lag stays until another connects. A replica logs nothing about an unusable cache directory.
+
+## Not tried
+
+- `lastval` after a restart for memory; a single candidate that loses the store while it has locks; the cases in which PostgreSQL orders checks and actions otherwise.
+- Credentials from `role_arn`, web identity or a container; systemd.
+- Once in 546 commits under wrong clocks, `AS OF` a statement's `now()` omitted an earlier commit, probably within the correction's error of 0.5 s.
+- A promoted database may lose its trust in the store's clock, which the fix of H805 needs. `backup` does not repeat deletions after its own late uploads.
+- A driver that repeats a binary `COPY` unchanged after 40001 can store wrong values, as asyncpg 0.27 did; see [T102](bug-T102-jdbc-retry-declares-old-type.md).
+- `key_column_usage` omits the foreign keys of partitions. `v IN (0, 10/v)` divides by zero. Dropping a primary key breaks a view with a whole row under an outer join.
+- The documented copy of roles mishandles a name that contains ` GRANTED BY `.
