@@ -74,6 +74,13 @@ class PurgePlanner {
       if (!plan.merged_tables.empty()) co_return plan;
     }
     CO_ASSIGN_OR_RETURN(plan.step.garbage, co_await select_garbage());
+    // `mark_table` has read these intact, so the purge must not give up their children.
+    for (const Garbage& damaged : retained_objects_.get_damaged_garbage()) {
+      if (!purged_objects_.is_marked(damaged.object.id)) continue;
+      co_return make_error(ErrorCode::kSerializationFailure,
+                           "the store has returned an intact object of the history as corrupt; "
+                           "retry the statement");
+    }
     plan.damaged_objects = damaged_roots_;
     std::ranges::copy(retained_objects_.get_damaged_garbage(),
                       std::back_inserter(plan.damaged_objects));

@@ -1,6 +1,7 @@
 """A purge also erases the objects that only a lost or damaged one has referenced."""
 
 import pytest
+from psycopg.errors import SerializationFailure
 from support.backup import Backup
 from support.erasure import INDEXED_SECRET as SECRET
 from support.erasure import count_erased_purges, find_stored_secrets
@@ -128,4 +129,26 @@ def test_corrupt_reads_leave_no_erased_value(start_cluster, corruption_count):
         key = f"{store.prefix}/{wait_until(lambda: list_sorted_manifests(store))[0]}"
         cluster.store.add_fault("corrupt_body", method="GET", key=key, count=corruption_count)
         writer.execute("ALTER TABLE customers PURGE HISTORY")
+    wait_until(lambda: not find_stored_secrets(store))
+
+
+@pytest.mark.emulator
+@pytest.mark.parametrize("skip_counts", [(1, 3), (1, 2), (0, 1)])
+def test_corrupt_reads_of_a_former_version_leave_no_erased_value(start_cluster, skip_counts):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    store = Backup(cluster, "database")
+    with cluster.connect() as writer:
+        writer.execute(f"{CREATE_TABLES}; {LOAD.format(SECRET)}")
+        key = f"{store.prefix}/{wait_until(lambda: list_sorted_manifests(store))[0]}"
+        writer.execute("TRUNCATE customers")
+        faults = [
+            cluster.store.add_fault("corrupt_body", method="GET", key=key, skip=count, count=1)
+            for count in skip_counts
+        ]
+        try:
+            writer.execute("ALTER TABLE customers PURGE HISTORY")
+        except SerializationFailure:
+            for fault in faults:
+                cluster.store.remove_fault(fault)
+            writer.execute("ALTER TABLE customers PURGE HISTORY")
     wait_until(lambda: not find_stored_secrets(store))
