@@ -24,6 +24,7 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | J705 | [`RESTORE` to a position at which a sequence was at its limit exhausts that sequence](bug-J705-restore-undoes-restart-after-setval.md) | partly fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_ignores_an_earlier_setval_to_the_limit` | 3 |
 | J709 | [A purge of a dropped partition's name misses the partition if a table has also had that name](bug-J709-purge-of-partition-with-namesake.md) | open | `tests/cluster/test_purge_scope.py::test_purge_of_a_dropped_partition_is_refused_although_a_table_had_its_name` | 3 |
 | J801 | [`(SELECT currval(...))` after `nextval` of that sequence fails with 0A000, even in a branch that no row takes](bug-J801-unused-subquery-refuses-sequence-call.md) | partly fixed | `tests/cluster/test_sequence_calls.py::test_subquery_reads_a_sequence_in_the_order_of_postgresql` | 3 |
+| J952 | [Candidates that start together without a primary exceed the store's request limit, which delays the first primary](bug-J952-candidates-start-together.md) | open | `tests/faults/test_open_bugs.py::test_candidates_that_start_together_stay_within_the_limit` | 3 |
 | K503 | [An upsert that changes a key fails with 21000 if a later row proposes the former key](bug-K503-upsert-of-former-key.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[K503]` | 3 |
 | L86 | [On a MinIO bucket with versioning or Object Lock, each commit slows later ones, until lease renewals can time out](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` | 3 |
 | L87 | [If the store fails just after a commit, a server with another `--endpoint` than the primary's stops answering from its cache after `--max-staleness`](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` | 3 |
@@ -37,7 +38,7 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 |---|---|---|
 | F002 | [One of 40 replicas vanished in a warm-up](bug-F002-replica-vanished-without-log.md) | not reproduced; load runs now keep each log and exit status |
 | F011 | [The pool simulator's check of the request limit](bug-F011-pool-simulator-limit-too-loose.md) | partly fixed: it does not bound a server without a primary before the store throttles |
-| F014 | [Some tests failed only now and then](bug-F014-intermittent-test-failures.md) | not reproduced |
+| F014 | [Some tests failed only now and then](bug-F014-intermittent-test-failures.md) | two causes fixed; a third was not reproduced |
 | V261, V262, V321, V322, V323, V324, V351 | Found on a branch that no longer exists. Nothing is known of them, except that V321 was a remainder of V231, and may be F805 | unknown |
 
 ## Fixed: since release 3
@@ -333,6 +334,7 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | J901 | [Beside a worker with `FOR SHARE`, a statement restarted for ever and delayed all other writers](bug-J901-for-share-prolongs-exclusion.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
 | J902 | [After the loss of the counters, RESTORE left a sequence below the restored rows](bug-J902-restore-after-lost-counters-repeats-ids.md) | fixed | `tests/faults/test_accepted_losses.py::test_restore_passes_on_the_loss_of_the_position_at_its_version` |
 | J904 | [A domain took twice its counted size](bug-J904-domains-take-twice-their-size.md) | fixed | `tests/cluster/test_long_definitions.py::test_uncommitted_domains_count_towards_the_budget` |
+| J951 | [Two corrupt reads of a former manifest let a purge keep the value](bug-J951-corrupt-reads-of-former-version.md) | fixed | `tests/cluster/test_purge_orphans.py::test_corrupt_reads_of_a_former_version_leave_no_erased_value` |
 | K101 | [An object that returned to the source never reached the backup](bug-K101-returned-object-not-backed-up.md) | fixed | `tests/faults/test_accepted_losses.py::test_object_that_returns_to_the_source_reaches_the_backup` |
 | K102 | [A backup of a busy source with a damaged object never gave up](bug-K102-blocked-backup-never-ends.md) | fixed | `tests/faults/test_backup_damage.py::test_new_commits_do_not_prolong_a_run_that_meets_a_damaged_object` |
 | K103 | [A replica of a backup with a lost slot answered from before the gap](bug-K103-replica-of-damaged-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_replica_refuses_a_backup_with_a_lost_slot` |

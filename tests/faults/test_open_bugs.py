@@ -36,7 +36,7 @@ def test_unbounded_recursion_ends_with_its_answer(cluster, query):
         assert fetch_value(connection, f"{RECURSION} {query}") is True
 
 
-@expect_failure("F614: only the sender of an upload repeats its deletion", TimeoutError)
+@expect_failure("F614: only the sender of an upload repeats its deletion")
 def test_late_duplicate_upload_keeps_no_erased_value(start_cluster):
     cluster = start_cluster("--retention=0s", "--history-retention=168h", replicas=0, standbys=1)
     database = Backup(cluster, "database")
@@ -52,7 +52,9 @@ def test_late_duplicate_upload_keeps_no_erased_value(start_cluster):
     wait_until(lambda: cluster.wait_for_primary() == "candidate-2")
     cluster.store.remove_fault(fault)
     wait_until(lambda: cluster.store.list_keys(key))
-    wait_until(lambda: not find_stored_secrets(database), timeout_s=5)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not find_stored_secrets(database), timeout_s=5)
+    assert not find_stored_secrets(database)
 
 
 @expect_failure("H202: a named statement keeps the parameter types of its Parse")
@@ -120,3 +122,19 @@ def test_versions_of_many_open_transactions_stay_within_the_documented_size(star
             writer.execute(f"INSERT INTO t{index} VALUES ('b')")
     status = Path(f"/proc/{cluster.get_process_id('candidate-1')}/status").read_text()
     assert int(status.partition("VmHWM:")[2].split()[0]) >> 10 < 16 + 768 + 2.5 * 128
+
+
+@expect_failure("J952: each candidate takes 3/4 of the limit")
+def test_candidates_that_start_together_stay_within_the_limit(start_deployment):
+    deployment = start_deployment("--store-request-limit=200", candidates=3, replicas=0)
+    for candidate in deployment.candidates:
+        candidate.kill()
+    deployment.store.set_request_limit(200)
+    for candidate in deployment.candidates:
+        candidate.start()
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: deployment.store.get_statistics()["throttled"], timeout_s=30)
+    deployment.store.set_request_limit(0)
+    for candidate in deployment.candidates:
+        candidate.wait_until_ready()
+    assert deployment.store.get_statistics()["throttled"] == 0

@@ -234,6 +234,20 @@ TEST(store_qualification, accepts_a_correct_store_with_s3_latency_within_two_sec
 
 constexpr double kRequestLimit = 200;
 
+Task<Status> renew_grants(AdmissionController& admission, const StoreQuota& quota, bool has_primary,
+                          const bool& has_ended) {
+  for (; has_primary && !has_ended; co_await sleep_for(100ms))
+    admission.set_quota(quota, Clock::now());
+  co_return Status();
+}
+
+Task<Status> check_store(MemoryObjectStore& store, SimulatedWriter& writer,
+                         AdmissionController& admission, bool& has_ended) {
+  const Status result = co_await qualify_store(store, writer, &admission);
+  has_ended = true;
+  co_return result;
+}
+
 /// With `has_primary`, the primary grants a twentieth of the limit, as under full load.
 Task<> run_paced_qualification(simulator::Scheduler& scheduler, StoreBehavior behavior,
                                bool has_primary, Status& status, double& write_rate) {
@@ -244,18 +258,9 @@ Task<> run_paced_qualification(simulator::Scheduler& scheduler, StoreBehavior be
   quota.paced_rates[kPacedCollection] = kRequestLimit / 20;
   bool has_ended = false;
   const TimePoint start_time = Clock::now();
-  const auto renew_grants = [&]() -> Task<Status> {
-    for (; has_primary && !has_ended; co_await sleep_for(100ms))
-      admission.set_quota(quota, Clock::now());
-    co_return Status();
-  };
-  const auto check_store = [&]() -> Task<Status> {
-    const Status result = co_await qualify_store(store, writer, &admission);
-    has_ended = true;
-    co_return result;
-  };
   const auto start_task = [&](std::size_t index) {
-    return index == 0 ? renew_grants() : check_store();
+    return index == 0 ? renew_grants(admission, quota, has_primary, has_ended)
+                      : check_store(store, writer, admission, has_ended);
   };
   status = co_await run_concurrently(2, 2, start_task);
   write_rate = static_cast<double>(writer.get_write_count()) /
