@@ -17,3 +17,11 @@ SELECT * FROM (SELECT quantity FROM lines EXCEPT SELECT 0) t WHERE 100 / quantit
 SELECT * FROM (SELECT n FROM generate_series(0, 5) n EXCEPT ALL SELECT 0 EXCEPT SELECT 1) t WHERE 100 / n > 30 AND 100 / (n - 1) > 30;
 SELECT * FROM (SELECT n, interval '1 day' FROM generate_series(0, 5) n EXCEPT SELECT 0, interval '24 hours') t WHERE 100 / n > 30;
 SELECT * FROM (SELECT n FROM generate_series(0, 5) n EXCEPT SELECT 1) t WHERE 100 / n > 30;
+-- The first match of IN ends the comparisons with items that read a column.
+SELECT id, quantity IN (0, 10 / quantity), quantity NOT IN (0, 10 / quantity), quantity IN (10 / quantity, 0, 3) FROM lines;
+SELECT id FROM lines WHERE quantity IN (0, 9 / quantity);
+SELECT id FROM lines WHERE quantity NOT IN (0, NULL, 9 / quantity) IS NULL;
+SELECT id FROM lines WHERE id IN (id - quantity, 10 / quantity);
+SELECT id, (quantity, 1) IN ((0, 1), (9 / quantity, 1)) FROM lines;
+SELECT quantity, sum(quantity) IN (0, 10 / sum(quantity)) FROM lines GROUP BY quantity;
+SELECT id, quantity IN (10 / quantity, 0) FROM lines;

@@ -179,8 +179,9 @@ bool reads_local_column(Bound value, const Scope& scope) {
 /// `values` are the operand and then the list. PostgreSQL gives a common type only to the constants
 /// of the list, and compares each other item by itself. That matters if the type of all `values` is
 /// real, if they have none, if one is a `character`, if the operand is volatile, or if an item with
-/// a column would decide the type of the operand or of an untyped value. A column of an outer query
-/// is a constant.
+/// a column would decide the type of the operand or of an untyped value. It also matters if an item
+/// can fail or is volatile, because the first match ends the comparisons. A column of an outer
+/// query is a constant.
 Bound compare_with_list(const Scope& scope, Row values) {
   Binder& binder = scope.binder;
   if (values.size() == 2) return make_comparison(binder, "=", values[0], values[1]);
@@ -199,8 +200,10 @@ Bound compare_with_list(const Scope& scope, Row values) {
       type && !has_id(*type, TypeId::kDate) &&
       std::ranges::any_of(list, [](Bound item) { return has_id(item->type, TypeId::kDate); });
   const bool casts_operand = type && !is_unknown(values[0]->type) && values[0]->type.id != type->id;
+  const bool needs_guards = std::ranges::any_of(
+      list, [](Bound item) { return item->flags.can_fail || item->flags.is_volatile; });
   if (type && !has_id(*type, TypeId::kReal) && !has_padding &&
-      !((has_untyped_value || casts_date || casts_operand) &&
+      !((has_untyped_value || casts_date || casts_operand || needs_guards) &&
         std::ranges::any_of(list, reads_column)) &&
       !values[0]->flags.is_volatile)
     return make_in_list(std::move(values));
