@@ -1,7 +1,6 @@
 """A view follows the relation in a constant, and never shows a dropped column."""
 
 import pytest
-from support.statements import expect_error
 
 
 @pytest.fixture
@@ -21,9 +20,17 @@ def test_cached_plan_follows_the_rename_of_a_named_table(connection, is_prepared
             assert connection.execute("TABLE v", prepare=is_prepared).fetchall() == [(True,)]
 
 
-def test_whole_row_within_an_aliased_join_needs_its_columns(connection):
-    connection.execute(
-        "CREATE VIEW v AS SELECT d FROM (t JOIN LATERAL (SELECT to_json(t) d) l ON true) j"
-    )
-    with expect_error("2BP01"):
-        connection.execute("ALTER TABLE t DROP note")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT d FROM (t JOIN LATERAL (SELECT to_json(t) d) l ON true) j",
+        "SELECT c FROM (t JOIN LATERAL (SELECT to_json(t) d) l ON true) j (a, b, c)",
+    ],
+)
+def test_text_of_a_view_keeps_the_whole_row_within_an_aliased_join(connection, query):
+    connection.execute(f"CREATE VIEW v AS {query}; ALTER TABLE t DROP note, ADD total int")
+    text = connection.execute("SELECT pg_get_viewdef('v')").fetchone()[0]
+    connection.execute(f"CREATE VIEW restored AS {text} ALTER TABLE t ADD code text")
+    for view in ("v", "restored"):
+        rows = connection.execute(f"TABLE {view}").fetchall()
+        assert rows == [({"id": 1, "total": None, "code": None},)]

@@ -81,9 +81,6 @@ def run_script(system, script):
 
 
 DIFFERENT_SCRIPTS = {
-    "J707": """CREATE TABLE t AS SELECT 1 AS id;
-        CREATE VIEW v AS SELECT d FROM (t JOIN LATERAL (SELECT to_json(t) d) l ON true) j;
-        ALTER TABLE t ADD note text; TABLE v""",
     "K503": """CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
         INSERT INTO t VALUES (1), (1) ON CONFLICT (id) DO UPDATE SET id = 2;
         SELECT id FROM t ORDER BY id""",

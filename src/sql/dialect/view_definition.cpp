@@ -1,10 +1,13 @@
 #include "sql/dialect/view_definition.h"
 
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "sql/dialect/binder/view_binding.h"
 #include "sql/dialect/name_constants.h"
 #include "sql/dialect/output_domains.h"
+#include "sql/dialect/printer/printer.h"
 #include "sql/dialect/stored_expression.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/regclass_literals.h"
@@ -105,21 +108,87 @@ void remove_column_schemas(TextEditor& editor) {
   }
 }
 
-/// Adds the column alias `value` to the function in FROM at `position`.
-void add_value_alias(TextEditor& editor, std::uint32_t position, std::string_view alias) {
-  TokenCursor cursor = editor.make_cursor(position);
-  skip_dotted_name(cursor);
-  const std::string name = alias.empty() ? decode_identifier(cursor.position[-1]) : "";
+void skip_parentheses(TokenCursor& cursor) {
   int depth = 0;
   do {
     depth += int{cursor.position->is_symbol("(")} - int{cursor.position->is_symbol(")")};
     ++cursor.position;
   } while (depth > 0);
+}
+
+/// Adds the column alias `value` to the function in FROM at `position`.
+void add_value_alias(TextEditor& editor, std::uint32_t position, std::string_view alias) {
+  TokenCursor cursor = editor.make_cursor(position);
+  skip_dotted_name(cursor);
+  const std::string name = alias.empty() ? decode_identifier(cursor.position[-1]) : "";
+  skip_parentheses(cursor);
   cursor.accept("with", "ordinality");
   if (!alias.empty()) skip_alias(cursor);
   const Token* const last = cursor.position - 1;
   editor.replace_tokens(last, cursor.position,
                         fmt::format("{}{}{}(value)", last->text, name.empty() ? "" : " ", name));
+}
+
+/// Whether an input of `join` reads a FROM item that precedes the join.
+bool is_lateral_join(const RecordedNames::Join& join) {
+  bool is_lateral = false;
+  std::set<dialect::SourceId> input_sources;
+  dialect::visit_sources({&join.from, 1}, [&](const dialect::BoundFrom& item) {
+    dialect::visit_outer_references(item, [&](dialect::Bound column) {
+      is_lateral |= column->source > join.query->source && !input_sources.contains(column->source);
+    });
+    input_sources.insert(item.source);
+  });
+  return is_lateral;
+}
+
+/// Replaces each aliased join around a table whose whole row is read by a subquery of the columns
+/// that the query reads. That fixes the columns of the join, and leaves the table its present ones.
+Result<std::string> replace_joins_by_subqueries(const BoundStatement& statement) {
+  const RecordedNames& names = *statement.names;
+  TextEditor editor(statement.text);
+  for (const auto& [position, join] : names.joins) {
+    bool has_whole_row = false;
+    dialect::visit_sources({&join.from, 1}, [&](const dialect::BoundFrom& item) {
+      has_whole_row |= names.whole_row_sources.contains(item.source);
+    });
+    if (!has_whole_row) continue;
+    std::vector<std::string_view> items;
+    for (const auto& [value, select_item] : join.columns) {
+      bool is_read = true;
+      dialect::visit_columns(*value, [&](dialect::Bound column) {
+        is_read &= names.read_columns.contains({column->source, column->index});
+      });
+      if (is_read) items.emplace_back(select_item);
+    }
+    // LATERAL would let the preceding items hide the outer columns that a join condition reads.
+    const bool is_lateral = is_lateral_join(join);
+    if (is_lateral && join.query->is_correlated())
+      return make_unsupported_error("a whole row within an aliased lateral join of a subquery");
+    TokenCursor cursor = editor.make_cursor(position);
+    const Token* const first = cursor.position;
+    cursor.accept("lateral");
+    editor.replace_tokens(
+        first, cursor.position + 1,
+        fmt::format("{}(SELECT {} FROM ", is_lateral ? "LATERAL " : "", fmt::join(items, ", ")));
+    skip_parentheses(cursor);
+    const Token* const alias = cursor.position;
+    skip_alias(cursor);
+    editor.replace_tokens(alias, cursor.position, quote_identifier(join.alias));
+  }
+  return editor.build_text();
+}
+
+/// Whether `view`, which results from `statement`, reads the whole row of a source that would keep
+/// its former columns.
+bool has_fixed_whole_row(const ViewDefinition& view, const BoundStatement& statement) {
+  std::vector<dialect::SourceId> sources;
+  for (const RecordedNames::Table& table : statement.names->tables | std::views::values) {
+    if (table.relation->table) sources.push_back(table.from->source);
+  }
+  return std::ranges::any_of(list_fixed_join_sources(view), [&](std::size_t index) {
+    return index < sources.size() && statement.names->whole_row_sources.contains(sources[index]);
+  });
 }
 
 ViewSource make_source(const RecordedNames& names, const RecordedNames::Table& table) {
@@ -141,7 +210,6 @@ ViewSource make_source(const RecordedNames& names, const RecordedNames::Table& t
 Result<ViewDefinition> make_view(const StatementContext& context, const BoundStatement& statement,
                                  std::vector<SourceRelation>& relations) {
   ViewDefinition view;
-  std::set<std::size_t> whole_row_indexes;
   TextEditor editor(statement.text);
   // The replacement of a star or a table supersedes this one.
   remove_column_schemas(editor);
@@ -166,8 +234,6 @@ Result<ViewDefinition> make_view(const StatementContext& context, const BoundSta
     if (stored->name.name != table.name)
       return make_unsupported_error("a partition instead of its table");
     if (!table.alias.empty()) skip_alias(cursor);
-    if (statement.names->whole_row_sources.contains(table.from->source))
-      whole_row_indexes.insert(view.sources.size());
     view.sources.push_back(make_source(*statement.names, table));
     relations.push_back(
         {quote_qualified_name(find_table_by_id(context, stored->id)->name), stored->definition});
@@ -185,13 +251,6 @@ Result<ViewDefinition> make_view(const StatementContext& context, const BoundSta
     editor.replace_tokens(first, cursor.position, fmt::format("${}", view.sources.size()));
   }
   view.query = editor.build_text();
-  // The whole row of such a source would show a dropped column as NULL.
-  for (const std::size_t index : list_aliased_join_sources(view)) {
-    if (!whole_row_indexes.contains(index)) continue;
-    ViewSource& source = view.sources[index];
-    source.read_columns = source.columns | std::views::transform(&ColumnDefinition::id) |
-                          std::ranges::to<std::vector>();
-  }
   for (const NameLiteral& literal : list_regtype_literals(statement.text)) {
     const TableEntry* entry = find_named_type(context, literal);
     if (entry != nullptr && !std::ranges::contains(view.types, entry->id))
@@ -209,6 +268,12 @@ Task<Result<BoundStatementPointer>> bind_text(const StatementContext& context, s
       co_await context.planner->bind_statement(query, context);
   if (!statement) statement.error().position = 0;
   co_return statement;
+}
+
+/// For the result of binding a text whose column names the binder has generated.
+bool has_name_error(const Result<BoundStatementPointer>& statement) {
+  return !statement && (statement.error().code == ErrorCode::kAmbiguousColumn ||
+                        statement.error().code == ErrorCode::kUndefinedColumn);
 }
 
 bool have_equal_queries(const BoundStatement& left, const BoundStatement& right) {
@@ -237,10 +302,17 @@ Task<Result<TableDefinition>> define_view(StatementContext context, std::string 
   TableDefinition definition;
   std::vector<SourceRelation> relations;
   CO_ASSIGN_OR_RETURN(definition.view, make_view(context, *statement, relations));
+  if (has_fixed_whole_row(*definition.view, *statement)) {
+    CO_ASSIGN_OR_RETURN(query, replace_joins_by_subqueries(*statement));
+    Result<BoundStatementPointer> replaced = co_await bind_text(context, query);
+    if (has_name_error(replaced))
+      co_return make_unsupported_error("a whole row within a join without unique column names");
+    CO_ASSIGN_OR_RETURN(statement, std::move(replaced));
+    relations.clear();
+    CO_ASSIGN_OR_RETURN(definition.view, make_view(context, *statement, relations));
+  }
   const auto expanded = co_await bind_text(context, format_view_query(*definition.view, relations));
-  if (!expanded && expanded.error().code != ErrorCode::kAmbiguousColumn &&
-      expanded.error().code != ErrorCode::kUndefinedColumn)
-    co_return std::unexpected(expanded.error());
+  if (!expanded && !has_name_error(expanded)) co_return std::unexpected(expanded.error());
   if (!expanded || !have_equal_queries(*statement, **expanded))
     co_return make_unsupported_error(
         "a * for columns without unique names, or a schema that distinguishes tables of one name,");

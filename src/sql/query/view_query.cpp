@@ -60,9 +60,27 @@ std::string format_source(const ViewSource& source, const SourceRelation& relati
   return is_own_name ? relation.name : fmt::format("{} {}", relation.name, alias);
 }
 
-/// Returns the parameters of `tokens` that are inputs of a join with an alias.
-std::set<const Token*> find_aliased_join_inputs(std::string_view query,
-                                                std::span<const Token> tokens) {
+/// Counts the occurrences of each name that can be an alias or a whole row: all but the
+/// qualifiers of columns.
+std::map<std::string, std::size_t> count_row_names(std::span<const Token> tokens) {
+  const auto has_symbol = [&](std::size_t index, std::string_view symbol) {
+    return index < tokens.size() && tokens[index].is_symbol(symbol);
+  };
+  std::map<std::string, std::size_t> counts;
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    const Token& token = tokens[index];
+    if ((token.kind == TokenKind::kWord || token.kind == TokenKind::kQuotedIdentifier) &&
+        (!has_symbol(index + 1, ".") || has_symbol(index + 2, "*")))
+      ++counts[decode_identifier(token)];
+  }
+  return counts;
+}
+
+/// Returns the parameters of `tokens` that are inputs of a join whose list of columns can matter:
+/// it has column aliases, or an alias that can denote its whole row.
+std::set<const Token*> find_fixed_join_inputs(std::string_view query,
+                                              std::span<const Token> tokens) {
+  std::map<std::string, std::size_t> row_name_counts = count_row_names(tokens);
   struct Parentheses {
     bool is_query = false;
     std::vector<const Token*> sources;
@@ -79,7 +97,9 @@ std::set<const Token*> find_aliased_join_inputs(std::string_view query,
     const Parentheses inner = std::move(levels.back());
     levels.pop_back();
     if (inner.is_query) continue;
-    if (cursor.matches("as") || cursor.has_identifier()) {
+    cursor.accept("as");
+    if (cursor.has_identifier() &&
+        (cursor.matches("(", 1) || row_name_counts[decode_identifier(*cursor.position)] > 1)) {
       inputs.insert(inner.sources.begin(), inner.sources.end());
     } else {
       std::ranges::copy(inner.sources, std::back_inserter(levels.back().sources));
@@ -107,10 +127,10 @@ std::string format_former_columns(const ViewSource& source, const SourceRelation
 
 }  // namespace
 
-std::vector<std::size_t> list_aliased_join_sources(const ViewDefinition& view) {
+std::vector<std::size_t> list_fixed_join_sources(const ViewDefinition& view) {
   const std::vector<Token> tokens = read_tokens(view.query).value_or(std::vector<Token>());
   std::vector<std::size_t> indexes;
-  for (const Token* token : find_aliased_join_inputs(view.query, tokens)) {
+  for (const Token* token : find_fixed_join_inputs(view.query, tokens)) {
     std::size_t number = 0;
     if (absl::SimpleAtoi(token->text.substr(1), &number)) indexes.push_back(number - 1);
   }
@@ -121,7 +141,7 @@ std::string format_view_query(const ViewDefinition& view,
                               std::span<const SourceRelation> relations) {
   const std::vector<Token> tokens = read_tokens(view.query).value_or(std::vector<Token>());
   ReservedNames reserved(tokens);
-  const std::set<const Token*> join_inputs = find_aliased_join_inputs(view.query, tokens);
+  const std::set<const Token*> join_inputs = find_fixed_join_inputs(view.query, tokens);
   std::string text;
   const char* copied_end = view.query.data();
   for (const Token& token : tokens) {

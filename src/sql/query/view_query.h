@@ -20,8 +20,8 @@ struct SourceRelation {
 std::string format_view_query(const ViewDefinition& view,
                               std::span<const SourceRelation> relations);
 
-/// Returns the indexes of the sources that are inputs of a join with an alias. They keep their
-/// former columns.
-std::vector<std::size_t> list_aliased_join_sources(const ViewDefinition& view);
+/// Returns the indexes of the sources that keep exactly their former columns, because the column
+/// aliases or the whole row of a join around them depend on those.
+std::vector<std::size_t> list_fixed_join_sources(const ViewDefinition& view);
 
 }  // namespace fenceline

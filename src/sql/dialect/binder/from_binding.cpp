@@ -83,9 +83,10 @@ BoundItem bind_relation(const FromItem& item, Binder& binder) {
       resolve_relation(binder, item, RelationUse::kSelect, /*is_from_item=*/true);
   BoundItem result{};
   if (relation->view_query.empty()) {
-    result.from = binder.arena.create_object(
+    BoundFrom* from = binder.arena.create_object(
         BoundFrom{.source = binder.create_source(), .relation = relation});
-    result.tables = {make_table(binder, result.from->source, *relation, item)};
+    result = {from, {make_table(binder, from->source, *relation, item)}};
+    result.tables[0]->table_item = from;
   } else {
     const BoundQuery* query = bind_view_query(binder, *relation, item);
     result = define_item(binder,
@@ -262,17 +263,20 @@ BoundItem bind_join(const FromItem& join, Scope& outer, ScopeTables preceding) {
     table->is_nullable |= is_full || join.join_kind == JoinKind::kRight;
   for (ScopeTable* table : right.tables)
     table->is_nullable |= is_full || join.join_kind == JoinKind::kLeft;
-  // An alias hides the names of the inputs.
-  if (!join.alias.empty()) scope.tables.clear();
-  scope.tables.push_back(apply_alias(result, join, ""));
   const Bound condition =
       conditions.empty() ? nullptr : join_conditions(binder, BoundKind::kAnd, conditions);
-  return {binder.arena.create_object(BoundFrom{.kind = BoundFromKind::kJoin,
-                                               .join_kind = join.join_kind,
-                                               .left = left.from,
-                                               .right = right.from,
-                                               .condition = condition}),
-          std::move(scope.tables)};
+  const BoundFrom* from = binder.arena.create_object(BoundFrom{.kind = BoundFromKind::kJoin,
+                                                               .join_kind = join.join_kind,
+                                                               .left = left.from,
+                                                               .right = right.from,
+                                                               .condition = condition});
+  if (!join.alias.empty()) {
+    if (binder.names != nullptr) binder.names->record_join(join, *from, scope, result->columns);
+    // An alias hides the names of the inputs.
+    scope.tables.clear();
+  }
+  scope.tables.push_back(apply_alias(result, join, ""));
+  return {from, std::move(scope.tables)};
 }
 
 /// `preceding` are the tables that a LATERAL item can refer to.

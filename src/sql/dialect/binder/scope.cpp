@@ -96,6 +96,25 @@ Bound find_grouped_column(Scope& owner, Bound column) {
   return result;
 }
 
+/// Returns a column that is true, except where an outer join has found no row of `table`. The first
+/// call turns its FROM item into a subquery that has this column after those of the table.
+Bound add_presence_column(Binder& binder, const ScopeTable& table) {
+  BoundFrom& item = *table.table_item;
+  if (item.kind == BoundFromKind::kTable) {
+    auto* query = binder.arena.create_object<BoundQuery>();
+    query->source = binder.create_source();
+    const BoundFrom* input = query->from.emplace_back(binder.arena.create_object(
+        BoundFrom{.source = binder.create_source(), .relation = item.relation}));
+    for (const auto& [index, column] : std::views::enumerate(item.relation->columns))
+      query->outputs.push_back(
+          {column.name, binder.create_column(input->source, index, column.type)});
+    query->outputs.push_back({"", binder.create_constant(kBooleanType, std::int64_t{1})});
+    query->column_count = query->outputs.size();
+    item = {.kind = BoundFromKind::kSubquery, .source = item.source, .subquery = query};
+  }
+  return binder.create_column(item.source, table.columns.size(), kBooleanType);
+}
+
 Bound make_whole_row(Scope& scope, Scope& owner, const ScopeTable& table, std::uint32_t position) {
   Binder& binder = scope.binder;
   BoundList arguments{table.is_nullable ? nullptr
@@ -115,13 +134,18 @@ Bound make_whole_row(Scope& scope, Scope& owner, const ScopeTable& table, std::u
                      {binder.create_constant(kTextType, std::string(name)), value});
     if (arguments[0] == nullptr && column.is_in_primary_key)
       arguments[0] = binder.create_node(BoundKind::kIs, kBooleanType, {&value, 1}, "NOT NULL");
+    // Only the primary key determines the columns that the table gets later.
+    if (read_columns && value->kind == BoundKind::kGroupKey)
+      binder.names->grouped_sources.insert(column.value->source);
   }
+  if (arguments[0] == nullptr && table.table_item != nullptr)
+    arguments[0] = scope.use_column(owner, {"*", add_presence_column(binder, table)}, position);
   if (read_columns) {
     for (const auto& column : std::exchange(binder.names->read_columns, *std::move(read_columns)))
       binder.names->whole_row_sources.insert(column.first);
   }
   if (arguments[0] == nullptr) {
-    throw_unsupported("a whole row without a primary key on the nullable side of an outer join",
+    throw_unsupported("a whole row of anything but a table on the nullable side of an outer join",
                       position);
   }
   return binder.create_node(BoundKind::kGenericCall, {TypeId::kRecord}, arguments, "whole_row");

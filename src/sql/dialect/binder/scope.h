@@ -39,6 +39,8 @@ struct ScopeTable {
   const Relation* relation = nullptr;
   /// Null unless `schema.name` can refer to this item.
   const Relation* unaliased_relation = nullptr;
+  /// Null unless this is a table in FROM. See `add_presence_column`.
+  BoundFrom* table_item = nullptr;
 };
 using ScopeTables = absl::InlinedVector<ScopeTable*, 4>;
 

@@ -26,6 +26,10 @@ std::string_view find_qualifier(const Scope& owner, const ScopeColumn& column) {
   return "";
 }
 
+std::string format_column(std::string_view qualifier, std::string_view name) {
+  return (qualifier.empty() ? "" : quote_identifier(qualifier) + ".") + quote_identifier(name);
+}
+
 const BoundQuery* bind_stored_query(Binder& binder, const Relation& relation,
                                     const Statement& syntax) {
   const auto is_same = [&](const Relation* other) {
@@ -61,16 +65,26 @@ void RecordedNames::record_table(const FromItem& item, const BoundFrom& from,
   for (const ScopeColumn& column : table.columns) recorded.column_names.emplace_back(column.name);
 }
 
+void RecordedNames::record_join(const FromItem& item, const BoundFrom& from, const Scope& inputs,
+                                std::span<const ScopeColumn> columns) {
+  Join& recorded = joins[item.position] = {&from, inputs.query, std::string(item.alias)};
+  for (const ScopeColumn& column : columns) {
+    const std::size_t index = recorded.columns.size();
+    std::string select_item = format_column(find_qualifier(inputs, column), column.name);
+    if (index < item.column_aliases.size() && item.column_aliases[index] != column.name)
+      select_item += " AS " + quote_identifier(item.column_aliases[index]);
+    recorded.columns.push_back({column.value, std::move(select_item)});
+  }
+}
+
 void RecordedNames::record_star(const Expression& star, const Scope& owner,
                                 std::span<const ScopeColumn> columns) {
   // The outputs of VALUES and of a set operation.
   if (star.position == 0) return;
   std::vector<std::string> items;
   for (const ScopeColumn& column : columns) {
-    const std::string_view qualifier =
-        star.qualifier.empty() ? find_qualifier(owner, column) : star.qualifier;
-    items.push_back((qualifier.empty() ? "" : quote_identifier(qualifier) + ".") +
-                    quote_identifier(column.name));
+    items.push_back(format_column(
+        star.qualifier.empty() ? find_qualifier(owner, column) : star.qualifier, column.name));
   }
   stars[star.position] = absl::StrJoin(items, ", ");
 }

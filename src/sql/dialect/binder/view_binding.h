@@ -20,6 +20,21 @@ struct RecordedNames {
     std::vector<std::string> column_names;
   };
 
+  /// A join with an alias.
+  struct Join {
+    struct Column {
+      Bound value = nullptr;
+      /// A select item that reads the column from the inputs, and names it as the alias does.
+      std::string select_item;
+    };
+
+    const BoundFrom* from = nullptr;
+    /// The query whose FROM has the join. Null in a row change.
+    const BoundQuery* query = nullptr;
+    std::string alias;
+    std::vector<Column> columns;
+  };
+
   /// The implicit conversions of one expression, which has several as the operand of BETWEEN.
   struct Conversion {
     DataType source;
@@ -30,6 +45,9 @@ struct RecordedNames {
 
   void record_table(const FromItem& item, const BoundFrom& from, const Relation& relation,
                     const ScopeTable& table);
+  /// `inputs` has the tables within the join. `columns` are those of the join before its aliases.
+  void record_join(const FromItem& item, const BoundFrom& from, const Scope& inputs,
+                   std::span<const ScopeColumn> columns);
   /// `owner` defines `columns`.
   void record_star(const Expression& star, const Scope& owner,
                    std::span<const ScopeColumn> columns);
@@ -39,6 +57,7 @@ struct RecordedNames {
   void record_conversion(Bound value, const DataType& target);
 
   std::map<std::uint32_t, Table> tables;
+  std::map<std::uint32_t, Join> joins;
   /// The select list that each `*` stands for.
   std::map<std::uint32_t, std::string> stars;
   /// The alias, which may be empty, of each function in FROM whose column is implicitly `value`.

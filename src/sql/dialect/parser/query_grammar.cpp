@@ -69,8 +69,11 @@ FromItem parse_from_primary(QueryCursor& cursor) {
       item.kind = FromKind::kSubquery;
       item.subquery = cursor.arena.create_object(parse_query(cursor));
     } else {
+      const std::uint32_t position = item.position;
       item = parse_from_item(cursor);
       if (item.kind != FromKind::kJoin) cursor.throw_syntax_error();
+      // A join with an alias has the position of the parentheses before that alias.
+      if (item.alias.empty()) item.position = position;
     }
     cursor.expect(")");
   } else if (cursor.matches("(", cursor.matches(".", 1) ? 3 : 1)) {
