@@ -282,6 +282,7 @@ def test_lastval_needs_its_sequence_and_a_privilege(connections, change):
 
 
 INVOICE_SETUP = """CREATE TABLE settings AS SELECT 'INV-' AS prefix; CREATE SEQUENCE n;
+    CREATE VIEW ids AS SELECT generate_series(1, 2) g;
     CREATE TABLE invoices (id serial PRIMARY KEY, number bigint, label text);
     INSERT INTO invoices (number) VALUES (nextval('n'))"""
 LABEL = "(SELECT prefix || currval('n') FROM settings)"
@@ -291,9 +292,15 @@ LABEL = "(SELECT prefix || currval('n') FROM settings)"
     "statement",
     [
         f"UPDATE invoices SET number = nextval('n'), label = {LABEL}",
-        "UPDATE invoices SET number = nextval('n'), label = (SELECT lastval())",
+        "UPDATE invoices SET number = nextval('n'), label = (SELECT lastval() FROM settings)",
         "UPDATE invoices SET number = currval('n'), label = (SELECT nextval('n'))",
-        "INSERT INTO invoices (number) VALUES (0) RETURNING (SELECT currval('invoices_id_seq'))",
+        f"INSERT INTO invoices (number) VALUES (nextval('n')) RETURNING {LABEL}",
+        f"SELECT nextval('n'), {LABEL} FROM invoices LIMIT 1",
+        "SELECT nextval('n'), (SELECT currval('n')) FROM invoices ORDER BY id",
+        "SELECT nextval('n'), (SELECT currval('n')) FROM generate_series(1, 2)",
+        "SELECT CASE g WHEN 2 THEN (SELECT currval('n')) ELSE nextval('n') END FROM ids",
+        "SELECT CASE g WHEN 1 THEN nextval('n') ELSE (SELECT currval('n')) END FROM ids ORDER BY g",
+        "SELECT (SELECT currval('n') + g), CASE g WHEN 1 THEN nextval('n') END FROM ids",
         f"""INSERT INTO invoices (id) VALUES (1)
         ON CONFLICT (id) DO UPDATE SET number = nextval('n'), label = {LABEL}""",
         f"SELECT nextval('n') || {LABEL}",
@@ -328,16 +335,78 @@ def test_subquery_that_would_overtake_a_sequence_call_is_refused(connections, st
         "WITH w AS (SELECT currval('n') v) SELECT v, nextval('n'), (SELECT v FROM w) FROM w",
         """WITH w AS (SELECT nextval('n') v FROM invoices)
         SELECT v, (SELECT currval('n') FROM invoices) FROM w LIMIT 1""",
-        pytest.param(
-            "SELECT CASE id WHEN 1 THEN nextval('n') ELSE (SELECT currval('n')) END FROM invoices",
-            marks=pytest.mark.xfail(
-                reason="J801: an unused subquery runs", raises=AssertionError, strict=True
-            ),
-        ),
+        "SELECT CASE id WHEN 1 THEN nextval('n') ELSE (SELECT currval('n')) END FROM invoices",
+        "UPDATE invoices SET number = nextval('n'), label = (SELECT lastval())",
+        "INSERT INTO invoices (number) VALUES (0) RETURNING (SELECT currval('invoices_id_seq'))",
+        "SELECT nextval('n'), (SELECT 'INV-' || currval('n')) FROM invoices LIMIT 1",
+        "SELECT nextval('n') + (SELECT currval('n')) FROM invoices ORDER BY id",
+        """INSERT INTO invoices (id) VALUES (1)
+        ON CONFLICT (id) DO UPDATE SET number = nextval('n'), label = (SELECT currval('n'))""",
+        "SELECT CASE g WHEN 1 THEN (SELECT currval('n')) ELSE nextval('n') END FROM ids",
+        "SELECT (SELECT currval('n')), CASE g WHEN 1 THEN nextval('n') END FROM ids",
     ],
 )
 def test_subquery_reads_a_sequence_in_the_order_of_postgresql(connections, statement):
     compare_script(connections, f"{INVOICE_SETUP}; {statement}; TABLE invoices ORDER BY id")
+
+
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        "(SELECT currval('n'))",
+        "(SELECT lastval())",
+        "(SELECT currval('n') FROM settings)",
+        "(SELECT currval('n') + g)",
+        "(SELECT currval('unused'))",
+    ],
+)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT CASE WHEN g > 0 THEN nextval('n') ELSE {} END FROM ids",
+        "SELECT CASE WHEN g < 0 THEN {} ELSE nextval('n') END FROM ids ORDER BY g LIMIT 1",
+        "UPDATE invoices SET number = coalesce(nextval('n'), {}) FROM ids WHERE g = id",
+        """INSERT INTO invoices VALUES (5, nextval('n'))
+        ON CONFLICT (id) DO UPDATE SET number = (SELECT max({}) FROM ids)""",
+        """MERGE INTO invoices USING ids ON id = g + 5
+        WHEN NOT MATCHED THEN INSERT (id, number) VALUES (5 + g, 0 * nextval('n'))
+        WHEN MATCHED THEN UPDATE SET number = {}""",
+    ],
+)
+def test_subquery_in_an_unused_branch_does_not_fail(connections, statement, subquery):
+    compare_script(
+        connections,
+        f"""{INVOICE_SETUP}; CREATE SEQUENCE unused; {statement.format(subquery)};
+        TABLE invoices ORDER BY id; SELECT {subquery}, 1 FROM ids""",
+    )
+
+
+@pytest.mark.parametrize("read", ["currval('n')", "lastval()"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT CASE g WHEN 2 THEN nextval('n') ELSE {} END FROM ids",
+        "SELECT CASE g WHEN 2 THEN {} ELSE nextval('n') END FROM ids",
+        "SELECT {}, coalesce(nullif(g, 1), nextval('n')) FROM ids",
+        "SELECT g = 1 OR nextval('n') > 0, {} FROM ids",
+        """INSERT INTO invoices (id, number)
+        SELECT 5 + g, CASE g WHEN 2 THEN nextval('n') END FROM ids RETURNING {}""",
+    ],
+)
+def test_write_for_one_row_is_ordered_with_the_reads_of_other_rows(connections, statement, read):
+    compare_script(connections, f"{INVOICE_SETUP}; {statement.format(read)}")
+
+
+@pytest.mark.parametrize("items", ["to_jsonb(n), '2'", "to_jsonb(n), '2', '5'"])
+@pytest.mark.parametrize(
+    "query",
+    ["SELECT {} FROM generate_series(1, 9) n", "SELECT n FROM generate_series(1, 9) n WHERE {}"],
+)
+def test_volatile_operand_of_in_is_compared_row_by_row(connections, query, items):
+    condition = f"to_jsonb(nextval('s') / 2) IN ({items})"
+    compare_script(
+        connections, f"CREATE SEQUENCE s; {query.format(condition)}; SELECT currval('s')"
+    )
 
 
 @pytest.mark.parametrize("row", ["2", "3"])

@@ -14,6 +14,8 @@ struct SequenceCallRank {
   std::size_t first = 0;
   /// The last occurrence within a subquery, which DuckDB runs before the rest of its row.
   std::optional<std::size_t> in_subquery;
+  /// Whether each occurrence is within a subquery that reports the uses of its result.
+  bool is_guarded = false;
 };
 
 /// By the index of the call.

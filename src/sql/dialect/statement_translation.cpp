@@ -95,6 +95,7 @@ Result<TranslatedStatement> translate_statement(const BoundStatement& statement,
                                        : print_change(*statement.change, printer);
     printer.count_printed_bytes(query.sql.size());
     if (printer.limit_size) limit_position = query.sql.size() - *printer.limit_size;
+    mark_guarded_calls(printer);
     call_order = std::move(printer.sequence_call_order);
   }));
   TranslatedStatement result{statement.kind, statement.explain_mode, std::move(query.sql),

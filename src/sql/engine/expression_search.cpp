@@ -13,7 +13,7 @@ const duckdb::BoundFunctionExpression* get_function_call(const Expression& expre
   return &expression.Cast<duckdb::BoundFunctionExpression>();
 }
 
-bool contains_expression(const Expression& root, bool (*predicate)(const Expression&)) {
+bool contains_expression(const Expression& root, ExpressionPredicate predicate) {
   bool is_found = predicate(root);
   const auto search = [&](const Expression& child) {
     is_found |= contains_expression(child, predicate);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 namespace duckdb {
 class BoundFunctionExpression;
 class Expression;
@@ -7,11 +9,12 @@ class Expression;
 
 namespace fenceline {
 
+using ExpressionPredicate = absl::FunctionRef<bool(const duckdb::Expression&)>;
+
 /// Returns null unless `expression` calls a scalar function.
 const duckdb::BoundFunctionExpression* get_function_call(const duckdb::Expression& expression);
 
 /// Unlike DuckDB's traversals, also searches the bodies of lambdas.
-bool contains_expression(const duckdb::Expression& root,
-                         bool (*predicate)(const duckdb::Expression&));
+bool contains_expression(const duckdb::Expression& root, ExpressionPredicate predicate);
 
 }  // namespace fenceline

@@ -1,44 +1,76 @@
 #include "sql/engine/sequence_calls.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fenceline {
+namespace {
 
-Status SequenceCalls::Uses::check_order() const {
-  if (!has_repeated_write || !has_read) return {};
+std::unexpected<Error> make_repeated_write_error() {
   return make_error(ErrorCode::kFeatureNotSupported,
                     "currval() or lastval() in a statement that advances the same sequence for "
                     "several rows is not supported; select nextval() in a subquery instead");
 }
 
-Status SequenceCalls::record_rank(std::int64_t call_index, std::size_t conflicting_rank,
-                                  std::size_t& own_rank) const {
-  const SequenceCallRank& rank = order.at(call_index);
-  own_rank = std::max(own_rank, rank.in_subquery.value_or(0));
-  if (rank.first >= conflicting_rank) return {};
+std::unexpected<Error> make_order_error() {
   return make_error(ErrorCode::kFeatureNotSupported,
                     "a sequence function in a subquery cannot follow another call for the same "
                     "sequence in this statement; move it out of the subquery");
 }
 
+}  // namespace
+
+Status SequenceCalls::fail_read(std::int64_t call_index, std::unexpected<Error> error) {
+  Read& read = reads_[call_index];
+  if (!order.at(call_index).is_guarded || read.is_used) return error;
+  if (read.status) read.status = std::move(error);
+  return {};
+}
+
+Status SequenceCalls::check_earlier_read(std::int64_t read_index, const SequenceCallRank& write) {
+  reads_[read_index].is_stale |= !write.in_subquery;
+  if (write.first >= order.at(read_index).in_subquery.value_or(0)) return {};
+  return fail_read(read_index, make_order_error());
+}
+
 Status SequenceCalls::record_write(TableId sequence, std::int64_t call_index) {
   const std::scoped_lock lock(mutex_);
   Uses& uses = uses_[sequence];
+  const SequenceCallRank& rank = order.at(call_index);
   uses.has_repeated_write |= !uses.writing_calls.insert(call_index).second;
-  RETURN_IF_ERROR(
-      record_rank(call_index, std::max(uses.read_rank, lastval_rank_), uses.write_rank));
+  uses.write_rank = std::max(uses.write_rank, rank.in_subquery.value_or(0));
   write_rank_ = std::max(write_rank_, uses.write_rank);
-  return uses.check_order();
+  if (has_called_lastval_) RETURN_IF_ERROR(check_earlier_read(kLastvalIndex, rank));
+  for (const std::int64_t read_index : uses.reading_calls) {
+    RETURN_IF_ERROR(check_earlier_read(read_index, rank));
+    if (uses.has_repeated_write)
+      RETURN_IF_ERROR(fail_read(read_index, make_repeated_write_error()));
+  }
+  return {};
 }
 
 Status SequenceCalls::record_read(TableId sequence, std::int64_t call_index) {
   const std::scoped_lock lock(mutex_);
   Uses& uses = uses_[sequence];
-  uses.has_read = true;
-  RETURN_IF_ERROR(call_index == kLastvalIndex
-                      ? record_rank(call_index, write_rank_, lastval_rank_)
-                      : record_rank(call_index, uses.write_rank, uses.read_rank));
-  return uses.check_order();
+  uses.reading_calls.insert(call_index);
+  has_called_lastval_ |= call_index == kLastvalIndex;
+  if (order.at(call_index).first < (call_index == kLastvalIndex ? write_rank_ : uses.write_rank))
+    return fail_read(call_index, make_order_error());
+  return uses.has_repeated_write ? fail_read(call_index, make_repeated_write_error()) : Status();
+}
+
+Status SequenceCalls::record_error(std::int64_t call_index, std::unexpected<Error> error) {
+  const std::scoped_lock lock(mutex_);
+  return fail_read(call_index, std::move(error));
+}
+
+Status SequenceCalls::record_use(std::int64_t call_index, bool is_correlated) {
+  const std::scoped_lock lock(mutex_);
+  Read& read = reads_[call_index];
+  const bool is_first_use = !std::exchange(read.is_used, true);
+  if (order.at(call_index).is_guarded && read.is_stale && (is_first_use || is_correlated))
+    return make_order_error();
+  return read.status;
 }
 
 }  // namespace fenceline

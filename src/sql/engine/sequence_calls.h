@@ -20,9 +20,15 @@ class SequenceCalls {
  public:
   /// `call_index` is an index in `BoundStatement::sequences`. Both fail with kFeatureNotSupported
   /// once `sequence` has been read, and one call has written it for several rows, or once a read
-  /// and a write of it have run in another order than `order`.
+  /// and a write of it have run in another order than `order`. An error that concerns a guarded
+  /// read is deferred until `record_use`.
   [[nodiscard]] Status record_write(TableId sequence, std::int64_t call_index);
   [[nodiscard]] Status record_read(TableId sequence, std::int64_t call_index);
+  /// Returns or defers `error`, with which the read `call_index` fails.
+  [[nodiscard]] Status record_error(std::int64_t call_index, std::unexpected<Error> error);
+  /// A row uses the result of the subquery that has the call `call_index`. Also fails if PostgreSQL
+  /// would make that call now, and the sequence has been written since it ran.
+  [[nodiscard]] Status record_use(std::int64_t call_index, bool is_correlated);
 
   SequenceValues values;
   /// The other public members are set before the execution.
@@ -36,24 +42,30 @@ class SequenceCalls {
 
  private:
   struct Uses {
-    [[nodiscard]] Status check_order() const;
-
+    std::set<std::int64_t> reading_calls;
     std::set<std::int64_t> writing_calls;
     bool has_repeated_write = false;
-    bool has_read = false;
-    /// The greatest `SequenceCallRank::in_subquery` of the calls so far.
-    std::size_t read_rank = 0;
+    /// The greatest `SequenceCallRank::in_subquery` of the writes so far.
     std::size_t write_rank = 0;
   };
 
-  /// Fails if the call precedes `conflicting_rank`. Otherwise includes it in `own_rank`.
-  [[nodiscard]] Status record_rank(std::int64_t call_index, std::size_t conflicting_rank,
-                                   std::size_t& own_rank) const;
+  struct Read {
+    bool is_used = false;
+    /// Whether a call outside of subqueries has written the sequence after the read.
+    bool is_stale = false;
+    /// The first deferred error.
+    Status status;
+  };
+
+  /// Both need the lock of `mutex_`.
+  [[nodiscard]] Status fail_read(std::int64_t call_index, std::unexpected<Error> error);
+  [[nodiscard]] Status check_earlier_read(std::int64_t read_index, const SequenceCallRank& write);
 
   std::mutex mutex_;
   std::map<TableId, Uses> uses_;
-  /// The same ranks for lastval(), which conflicts with the writes of all sequences.
-  std::size_t lastval_rank_ = 0;
+  std::map<std::int64_t, Read> reads_;
+  /// lastval() conflicts with the writes of all sequences.
+  bool has_called_lastval_ = false;
   std::size_t write_rank_ = 0;
 };
 

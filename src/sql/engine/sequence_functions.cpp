@@ -48,6 +48,14 @@ std::optional<std::int64_t> find_value(Call call, TableId sequence, std::int64_t
   return call.sequence_calls->values.find_value(*call.context.sequences, sequence);
 }
 
+/// Throws, unless the call belongs to a subquery whose result no row has used yet.
+Value report_undefined_value(Call call, std::int64_t call_index, std::string_view subject) {
+  get_or_throw(call.sequence_calls->record_error(
+      call_index, make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                             "{} is not yet defined in this session", subject)));
+  return Null();
+}
+
 Value generate_value(Call call) {
   const AccessedSequence sequence = get_sequence(call, kUsagePrivilege | kUpdatePrivilege);
   SequenceAllocator& allocator = *get_or_throw(get_allocator(call.context, "nextval"));
@@ -114,8 +122,8 @@ Value set_value(Call call) {
 Value get_current_value(Call call) {
   const AccessedSequence sequence = get_sequence(call, kUsagePrivilege | kSelectPrivilege);
   if (const auto value = find_value(call, sequence.id, call.get_integer(1))) return *value;
-  throw_error(ErrorCode::kObjectNotInPrerequisiteState,
-              "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
+  return report_undefined_value(call, call.get_integer(1),
+                                fmt::format("currval of sequence \"{}\"", sequence.name));
 }
 
 Value get_last_value(Call call) {
@@ -123,8 +131,7 @@ Value get_last_value(Call call) {
   if (sequence == call.sequence_calls->last_sequence)
     get_or_throw(call.sequence_calls->last_sequence_status);
   if (const auto value = find_value(call, sequence, kLastvalIndex)) return *value;
-  throw_error(ErrorCode::kObjectNotInPrerequisiteState,
-              "lastval is not yet defined in this session");
+  return report_undefined_value(call, kLastvalIndex, "lastval");
 }
 
 }  // namespace

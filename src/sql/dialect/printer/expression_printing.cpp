@@ -137,6 +137,34 @@ TypedSql print_by_kind(const BoundExpression& node, Printer& printer) {
   }
 }
 
+TypedSql print_node(Bound expression, Printer& printer) {
+  if (expression->subquery != nullptr && expression->subquery->is_volatile)
+    register_volatile_subquery(*expression, printer);
+  const bool was_in_subquery = printer.is_in_subquery;
+  printer.is_in_subquery |= expression->subquery != nullptr;
+  TypedSql value = print_by_kind(*expression, printer);
+  printer.is_in_subquery = was_in_subquery;
+  value.is_constant = !expression->flags.is_variable;
+  value.is_volatile = expression->flags.is_volatile;
+  printer.count_printed_bytes(value.sql.size());
+  return value;
+}
+
+/// Makes each use of `value`, which is that of `query`, report the sequence calls of `subquery`.
+TypedSql guard_subquery(TypedSql value, const BoundQuery& query, const RowSubquery& subquery,
+                        Printer& printer) {
+  if (subquery.first_rank == subquery.end_rank) return value;
+  std::vector<std::string> guards;
+  for (std::size_t rank = subquery.first_rank; rank < subquery.end_rank; ++rank) {
+    printer.guarded_ranks.insert(rank);
+    guards.push_back(fmt::format("pg_use_sequence_call({}, {})", printer.sequence_calls[rank],
+                                 query.is_correlated()));
+  }
+  TypedSql condition = make_sql(kBooleanType, "({})", fmt::join(guards, " AND "));
+  condition.is_volatile = true;
+  return make_null_unless(condition, std::move(value));
+}
+
 }  // namespace
 
 void Printer::count_printed_bytes(std::size_t byte_count) {
@@ -164,18 +192,20 @@ TypedSql make_opaque_condition(std::size_t id) {
 }
 
 TypedSql print_expression(Bound expression, Printer& printer) {
-  if (printer.level != nullptr && printer.level->projected_values.contains(expression))
-    return printer.level->projected_values.at(expression);
-  if (expression->subquery != nullptr && expression->subquery->is_volatile)
-    register_volatile_subquery(*expression, printer);
-  const bool was_in_subquery = printer.is_in_subquery;
-  printer.is_in_subquery |= expression->subquery != nullptr;
-  TypedSql value = print_by_kind(*expression, printer);
-  printer.is_in_subquery = was_in_subquery;
-  value.is_constant = !expression->flags.is_variable;
-  value.is_volatile = expression->flags.is_volatile;
-  printer.count_printed_bytes(value.sql.size());
-  return value;
+  const QueryLevel* level = printer.level;
+  const bool is_projected = level != nullptr && level->projected_values.contains(expression);
+  const auto entry = printer.row_subqueries.find(expression->subquery);
+  if (entry == printer.row_subqueries.end())
+    return is_projected ? level->projected_values.at(expression) : print_node(expression, printer);
+  auto& [query, subquery] = *entry;
+  if (subquery.is_inlined) return print_node(query->outputs[0].expression, printer);
+  if (is_projected)
+    return guard_subquery(level->projected_values.at(expression), *query, subquery, printer);
+  subquery.first_rank = printer.sequence_calls.size();
+  TypedSql value = print_node(expression, printer);
+  subquery.end_rank = printer.sequence_calls.size();
+  if (level != nullptr && level->is_precomputing) return value;
+  return guard_subquery(std::move(value), *query, subquery, printer);
 }
 
 std::vector<TypedSql> print_expressions(std::span<const Bound> expressions, Printer& printer) {
@@ -199,6 +229,14 @@ void rank_deferred_calls(SourceId source, Printer& printer) {
     // Other calls of lastval() share its entry.
     if (index != kLastvalIndex) printer.sequence_call_order.erase(index);
     rank_sequence_call(index, was_in_subquery || printer.is_in_subquery, printer);
+  }
+}
+
+void mark_guarded_calls(Printer& printer) {
+  for (auto& [index, rank] : printer.sequence_call_order) rank.is_guarded = true;
+  for (std::size_t rank = 0; rank < printer.sequence_calls.size(); ++rank) {
+    if (!printer.guarded_ranks.contains(rank))
+      printer.sequence_call_order.at(printer.sequence_calls[rank]).is_guarded = false;
   }
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/dialect/printer/conversion.h"
+#include "sql/dialect/printer/row_subqueries.h"
 #include "sql/dialect/sequence_call_order.h"
 
 /// Prints each construct of the bound tree as DuckDB SQL. A construct that DuckDB cannot compute as
@@ -72,6 +73,8 @@ struct QueryLevel {
   /// Whether the current expression is a sort key outside the select list.
   bool is_in_sort_key = false;
   bool calls_aggregates = false;
+  /// Whether the current expression is computed for the select list, which may not use it.
+  bool is_precomputing = false;
   /// Whether EXISTS or LIMIT can end the query before it has read all of its input.
   bool can_end_early = false;
   /// Whether a window has PARTITION BY or ORDER BY, and so reorders the rows.
@@ -110,6 +113,9 @@ struct Printer {
   SequenceCallOrder sequence_call_order;
   /// The index of each printed sequence call. Its position here is its rank.
   std::vector<std::int64_t> sequence_calls;
+  RowSubqueries row_subqueries = find_row_subqueries(statement);
+  /// The ranks of the calls whose subquery has a guard.
+  std::set<std::size_t> guarded_ranks;
   /// The rank of all calls while a clause is printed that runs before earlier text.
   std::optional<std::size_t> fixed_call_rank;
   /// The calls of each WITH query and assigned subquery that nothing has read yet.
@@ -140,6 +146,8 @@ std::vector<TypedSql> print_expressions(std::span<const Bound> expressions, Prin
 /// the ranks of that read.
 void defer_sequence_calls(SourceId source, std::size_t first_rank, Printer& printer);
 void rank_deferred_calls(SourceId source, Printer& printer);
+/// Completes `Printer::sequence_call_order` once the statement is printed.
+void mark_guarded_calls(Printer& printer);
 /// Returns the distinct outermost nodes of `kind` within `expressions`, outside of subqueries.
 std::vector<Bound> find_nodes(std::span<const Bound> expressions, BoundKind kind);
 /// Returns ` <keyword> <condition>`, or nothing if `condition` is null.

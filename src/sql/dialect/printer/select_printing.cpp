@@ -252,9 +252,13 @@ void SelectPrinter::project_sorted_rows(std::vector<Bound> window_calls) {
   // The join that implements a subquery would reorder the sorted rows.
   std::vector<Bound> effectful_subqueries;
   bool& has_later_join = has_later_join_;
+  const RowSubqueries& row_subqueries = printer_.row_subqueries;
   const auto add_subqueries = [&](this const auto& self, Bound node) -> void {
-    if (node->subquery != nullptr)
+    if (node->subquery != nullptr) {
+      const auto entry = row_subqueries.find(node->subquery);
+      if (entry != row_subqueries.end() && entry->second.is_inlined) return;
       return (has_effect(node) ? effectful_subqueries : inputs).push_back(node);
+    }
     if (node->call != nullptr) return;
     // A later argument of these kinds can read a variable, which a projection cannot.
     if (node->kind != BoundKind::kLet && node->kind != BoundKind::kAny &&
@@ -482,7 +486,11 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
   project_window_inputs(window_calls, printer_);
   project_expressions(unrepeatable_outputs, printer_);
   check_limited_sequence_calls();
-  if (defers_effects()) project_sorted_rows(window_calls);
+  if (defers_effects()) {
+    level_.is_precomputing = true;
+    project_sorted_rows(window_calls);
+    level_.is_precomputing = false;
+  }
   project_expressions(volatile_arrays, printer_);
   LocalizedColumns localized(printer_);
   localize_window_columns(window_calls, localized, printer_);

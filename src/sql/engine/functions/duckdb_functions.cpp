@@ -75,6 +75,7 @@ const DuckDbFunctions& get_duckdb_functions() {
     add_conflict_function(functions);
     add_decimal_functions(functions);
     add_first_match_function(functions);
+    add_sequence_guard_function(functions);
     add_text_conversion_functions(functions);
     return functions;
   }();

@@ -26,5 +26,7 @@ void add_text_conversion_functions(DuckDbFunctions& functions);
 void add_conflict_function(DuckDbFunctions& functions);
 /// Adds pg_is_first_match, which is true only for the first occurrence of each row ID.
 void add_first_match_function(DuckDbFunctions& functions);
+/// Adds pg_use_sequence_call, which calls `SequenceCalls::record_use` and returns true.
+void add_sequence_guard_function(DuckDbFunctions& functions);
 
 }  // namespace fenceline::dialect

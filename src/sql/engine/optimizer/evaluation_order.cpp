@@ -26,6 +26,7 @@
 #include "sql/dialect/functions/scalar_kernel.h"
 #include "sql/engine/expression_search.h"
 #include "sql/engine/optimizer/chunk_operators.h"
+#include "sql/engine/optimizer/sequence_conflicts.h"
 #include "sql/engine/session_functions.h"
 
 namespace fenceline::dialect {
@@ -179,19 +180,23 @@ bool has_limited_input(const duckdb::LogicalOperator& plan, bool is_limited) {
 /// Makes functions such as nextval() get the rows in their order. DuckDB runs the pipeline of a
 /// barrier as one task, and without buffers that reorder chunks, unless its rows have no order.
 /// Below LIMIT or EXISTS, they get one row at a time, and so none beyond the limit.
-/// Returns whether `plan` has such a call.
-bool serialize_session_calls(OperatorPointer& plan, bool is_limited) {
+/// `needs_single_rows` requests that everywhere. Returns whether `plan` has such a call.
+bool serialize_session_calls(OperatorPointer& plan, bool is_limited, bool needs_single_rows) {
   is_limited = has_limited_input(*plan, is_limited);
   bool is_found = false;
   for (OperatorPointer& child : plan->children)
-    is_found |= serialize_session_calls(child, is_limited);
+    is_found |= serialize_session_calls(child, is_limited, needs_single_rows);
   if (is_found && plan->type == LogicalOperatorType::LOGICAL_UNION)
     plan->Cast<duckdb::LogicalSetOperation>().allow_out_of_order = false;
-  if (plan->children.size() != 1 ||
-      std::ranges::none_of(plan->expressions, calls_volatile_session_function))
+  const auto needs_order = [&](const ExpressionPointer& expression) {
+    return calls_volatile_session_function(expression) ||
+           (needs_single_rows && contains_expression(*expression, is_sequence_guard));
+  };
+  if (plan->children.size() != 1 || std::ranges::none_of(plan->expressions, needs_order))
     return is_found;
   add_barrier(plan->children[0]);
-  if (is_limited) plan->children[0] = split_into_single_rows(std::move(plan->children[0]));
+  if (is_limited || needs_single_rows)
+    plan->children[0] = split_into_single_rows(std::move(plan->children[0]));
   return true;
 }
 
@@ -247,7 +252,7 @@ void restrict_evaluation_order(duckdb::DatabaseInstance& database) {
   extension.optimize_function = [](auto&, auto& plan) {
     finish_filters(plan);
     preserve_element_order(plan);
-    serialize_session_calls(plan, false);
+    serialize_session_calls(plan, false, has_interleaved_sequence_calls(*plan));
   };
 }
 
