@@ -1,6 +1,7 @@
 """A view follows the relation in a constant, and never shows a dropped column."""
 
 import pytest
+from support.statements import expect_error
 
 
 @pytest.fixture
@@ -34,3 +35,9 @@ def test_text_of_a_view_keeps_the_whole_row_within_an_aliased_join(connection, q
     for view in ("v", "restored"):
         rows = connection.execute(f"TABLE {view}").fetchall()
         assert rows == [({"id": 1, "total": None, "code": None},)]
+
+
+def test_view_cannot_depend_on_a_primary_key_behind_column_aliases(connection):
+    connection.execute("CREATE TABLE k (key int PRIMARY KEY, name text)")
+    with expect_error("0A000"):
+        connection.execute("CREATE VIEW v AS SELECT b FROM (k CROSS JOIN t) j (a, b) GROUP BY a")

@@ -311,6 +311,11 @@ Task<Result<TableDefinition>> define_view(StatementContext context, std::string 
     relations.clear();
     CO_ASSIGN_OR_RETURN(definition.view, make_view(context, *statement, relations));
   }
+  // The subquery of its former columns would have no primary key.
+  for (const std::size_t index : list_fixed_join_sources(*definition.view)) {
+    if (!definition.view->sources[index].primary_key.empty())
+      co_return make_unsupported_error("grouping by a primary key in a join with column aliases");
+  }
   const auto expanded = co_await bind_text(context, format_view_query(*definition.view, relations));
   if (!expanded && !has_name_error(expanded)) co_return std::unexpected(expanded.error());
   if (!expanded || !have_equal_queries(*statement, **expanded))

@@ -7,8 +7,14 @@ CREATE VIEW v4 AS SELECT k.z, k.key FROM ((t JOIN LATERAL (SELECT to_jsonb(t) d)
 CREATE VIEW v5 AS SELECT j.w FROM (SELECT 1 AS one) o, (ONLY t JOIN LATERAL (SELECT to_jsonb(t) || jsonb_build_object('one', one) d) l ON true) j (x, y, z, w)
 CREATE VIEW v6 AS SELECT count(*) AS row_count FROM (t JOIN u ON to_jsonb(t) ? 'added') "J" (a)
 CREATE VIEW v7 AS SELECT (SELECT e FROM (t CROSS JOIN to_jsonb(t) d) j (a, b, c, e) WHERE a = u.id) AS document FROM u WHERE id = 1
+CREATE VIEW v8 AS SELECT j.z FROM (u LEFT JOIN t ON t.id = u.id CROSS JOIN LATERAL (SELECT to_jsonb(t) z) l) j ORDER BY code
+CREATE TABLE p (key int PRIMARY KEY, name text); INSERT INTO p VALUES (1, 'ada'); CREATE VIEW v9 AS SELECT j.name, count(*) FROM (p JOIN u ON key <= id) j GROUP BY j.key
+SELECT j.b, count(*) FROM (p JOIN u ON key <= id) j (a, b) GROUP BY a
+SELECT j.code FROM (p JOIN u ON key <= id) j GROUP BY key
+SELECT p.name FROM (p JOIN u ON key <= id) j
 SELECT * FROM v1, v2, v3, v4, v5, v6, v7
-ALTER TABLE t ADD added int DEFAULT 7; ALTER TABLE u ADD added int DEFAULT 8
+ALTER TABLE t ADD added int DEFAULT 7; ALTER TABLE u ADD added int DEFAULT 8; ALTER TABLE p ADD added int
+SELECT * FROM v8, v9 ORDER BY z
 SELECT * FROM v1, v2, v3, v4, v5, v6, v7
 ALTER TABLE t DROP note; ALTER TABLE t ALTER amount TYPE text; ALTER TABLE t RENAME id TO number
 SELECT * FROM v1, v2, v3, v4, v5, v6, v7

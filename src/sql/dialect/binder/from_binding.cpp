@@ -272,8 +272,8 @@ BoundItem bind_join(const FromItem& join, Scope& outer, ScopeTables preceding) {
                                                                .condition = condition});
   if (!join.alias.empty()) {
     if (binder.names != nullptr) binder.names->record_join(join, *from, scope, result->columns);
-    // An alias hides the names of the inputs.
-    scope.tables.clear();
+    // An alias hides the names of the inputs. Their primary keys still determine their columns.
+    for (ScopeTable* table : scope.tables) table->name = {};
   }
   scope.tables.push_back(apply_alias(result, join, ""));
   return {from, std::move(scope.tables)};
