@@ -51,6 +51,7 @@ TypedSql print_grouping(const BoundExpression& node, const QueryLevel& level) {
 }
 
 TypedSql print_unnest(const BoundExpression& node, Printer& printer) {
+  rank_deferred_calls(printer.level->query.source, printer);
   const TypedSql array = print_expression(node.arguments[0], printer);
   ++printer.sequence_count;
   printer.level->expanded_arrays.push_back(array.sql);
@@ -218,17 +219,21 @@ std::vector<TypedSql> print_expressions(std::span<const Bound> expressions, Prin
 
 void defer_sequence_calls(SourceId source, std::size_t first_rank, Printer& printer) {
   const auto calls = std::span(printer.sequence_calls).subspan(first_rank);
+  printer.deferred_call_count += calls.size();
   if (!calls.empty()) printer.deferred_calls[source] = {calls.begin(), calls.end()};
 }
 
 void rank_deferred_calls(SourceId source, Printer& printer) {
   const auto calls = printer.deferred_calls.extract(source);
   if (!calls) return;
+  // DuckDB runs them before the calls that have been ranked meanwhile.
+  const bool runs_early =
+      printer.is_in_subquery || printer.sequence_calls.size() > printer.deferred_call_count;
   for (const std::int64_t index : calls.mapped()) {
     const bool was_in_subquery = printer.sequence_call_order.at(index).in_subquery.has_value();
     // Other calls of lastval() share its entry.
     if (index != kLastvalIndex) printer.sequence_call_order.erase(index);
-    rank_sequence_call(index, was_in_subquery || printer.is_in_subquery, printer);
+    rank_sequence_call(index, was_in_subquery || runs_early, printer);
   }
 }
 

@@ -118,8 +118,11 @@ struct Printer {
   std::set<std::size_t> guarded_ranks;
   /// The rank of all calls while a clause is printed that runs before earlier text.
   std::optional<std::size_t> fixed_call_rank;
-  /// The calls of each WITH query and assigned subquery that nothing has read yet.
+  /// The calls of each WITH query and assigned subquery that nothing has read yet. The source of a
+  /// SELECT stands for the arguments of its set-returning calls.
   std::map<SourceId, std::vector<std::int64_t>> deferred_calls;
+  /// The number of `sequence_calls` that have ever been deferred.
+  std::size_t deferred_call_count = 0;
   /// The volatile LIMIT and OFFSET expressions that a WITH query has computed.
   std::map<Bound, TypedSql> computed_row_counts;
   /// The size of the SQL of the outermost LIMIT.

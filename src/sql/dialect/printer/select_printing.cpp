@@ -491,7 +491,9 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
     project_sorted_rows(window_calls);
     level_.is_precomputing = false;
   }
+  const std::size_t first_array_rank = printer_.sequence_calls.size();
   project_expressions(volatile_arrays, printer_);
+  defer_sequence_calls(query_.source, first_array_rank, printer_);
   LocalizedColumns localized(printer_);
   localize_window_columns(window_calls, localized, printer_);
   print_outputs();
