@@ -53,8 +53,8 @@ def test_filter_keeps_the_order_of_the_elements(connections, source):
 
 @pytest.mark.parametrize(
     "join",
-    [", {}", "CROSS JOIN LATERAL {}", "LEFT JOIN LATERAL {} ON true"],
-    ids=["comma", "cross", "left"],
+    [", {}", "CROSS JOIN LATERAL {}", "LEFT JOIN LATERAL {} ON true", "JOIN {} ON e ? 'note'"],
+    ids=["comma", "cross", "left", "inner"],
 )
 def test_elements_need_no_copy_of_their_document(connections, join):
     query = f"""SELECT sum((e ->> 'amount')::int)
@@ -72,6 +72,9 @@ def test_elements_need_no_copy_of_their_document(connections, join):
         "batches b (batch_id), notes CROSS JOIN unnest(string_to_array(tags, ',')) e",
         "notes, jsonb_array_elements(body) e, jsonb_array_elements_text(body) f",
         "notes CROSS JOIN jsonb_array_elements(body) e LEFT JOIN batches b (n) ON e = '1'",
+        "notes JOIN jsonb_array_elements(body) e ON e <> '1'",
+        "notes JOIN jsonb_array_elements(body) e ON id < 5 AND e IN (SELECT to_jsonb(id))",
+        "notes LEFT JOIN jsonb_array_elements(body) e ON e = '1' AND id < 5",
     ],
 )
 def test_conditions_on_a_table_guard_the_expansion_of_its_documents(connections, source):

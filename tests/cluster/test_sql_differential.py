@@ -38,7 +38,7 @@ REFUSED_QUERY_SEEDS = {
     *(8, 71, 72, 92, 145, 280),  # A subquery in the condition of an outer or LATERAL join
     *(66, 130, 158, 181),  # EXCLUDE TIES between two offsets
 }
-REFUSED_WRITE_SEEDS = {34, 66, 77}
+REFUSED_WRITE_SEEDS = {34, 66}
 # Seeds of the extreme queries whose result is a documented difference, with Fenceline's SQLSTATE.
 EXTREME_QUERY_DIFFERENCES = {
     **dict.fromkeys([48, 102, 112, 148, 359, 615], b"22003"),  # A product exceeds 38 digits

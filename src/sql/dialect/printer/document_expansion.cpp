@@ -18,11 +18,11 @@ bool reads_only_sources(const BoundExpression& expression, const std::set<Source
   return !reads_other_source;
 }
 
-/// Returns a WHERE clause with the terms of `filter` that read only `inputs`. DuckDB would move
+/// Returns ` AND <term>` for each term of `filter` that reads only `inputs`. DuckDB would move
 /// none that can fail below the call.
 std::string print_guards(std::span<const BoundFrom* const> inputs, Bound filter, Printer& printer) {
   const std::set<SourceId> sources = list_sources(inputs);
-  std::string sql = " WHERE true";
+  std::string sql;
   for (const Bound term : get_conjuncts(filter)) {
     if (term->flags.is_volatile || printer.applied_conjuncts.contains(term) ||
         !reads_only_sources(*term, sources))
@@ -37,13 +37,21 @@ std::string print_guards(std::span<const BoundFrom* const> inputs, Bound filter,
 
 }  // namespace
 
-bool expands_document(const BoundFrom& item, std::span<const BoundFrom* const> inputs,
-                      const Printer& printer) {
-  // The subquery would hide the row ID of a locked table. The target of UPDATE and DELETE is not
-  // among `inputs`, so its join could not guard the call.
+bool can_move_expansion(const Printer& printer) {
   const RelationUse kind = printer.statement.kind;
-  if (printer.level == nullptr && (kind == RelationUse::kUpdate || kind == RelationUse::kDelete))
-    return false;
+  return printer.level != nullptr || (kind != RelationUse::kUpdate && kind != RelationUse::kDelete);
+}
+
+std::string guard_inputs(std::span<const BoundFrom* const> inputs, std::string_view sql,
+                         Bound filter, Printer& printer) {
+  const std::string guards = print_guards(inputs, filter, printer);
+  if (guards.empty()) return std::string(sql);
+  return nest_inputs(inputs, fmt::format("FROM {} WHERE true{}", sql, guards), printer);
+}
+
+bool reads_document(const BoundFrom& item, std::span<const BoundFrom* const> inputs,
+                    const Printer& printer) {
+  // The subquery would hide the row ID of a locked table.
   if (item.kind != BoundFromKind::kFunction || item.functions.size() != 1 ||
       printer.is_correlated || printer.statement.locks_rows)
     return false;
@@ -57,18 +65,21 @@ bool expands_document(const BoundFrom& item, std::span<const BoundFrom* const> i
     visit_outer_references(
         input, [&](Bound column) { has_lateral_input |= !sources.contains(column->source); });
   });
-  bool reads_document = false;
+  bool has_document = false;
   visit_columns(call, [&](Bound column) {
-    reads_document |= is_string(column->type) || has_id(column->type, TypeId::kJson) ||
-                      has_id(column->type, TypeId::kJsonb);
+    has_document |= is_string(column->type) || has_id(column->type, TypeId::kJson) ||
+                    has_id(column->type, TypeId::kJsonb);
   });
-  return reads_document && !has_lateral_input && reads_only_sources(call, sources);
+  return has_document && !has_lateral_input && reads_only_sources(call, sources);
 }
 
 std::string expand_document(std::span<const BoundFrom* const> items, std::string_view sql,
-                            Bound filter, bool keeps_unmatched_rows, Printer& printer) {
+                            std::span<const Bound> filters, bool keeps_unmatched_rows,
+                            Printer& printer) {
   const BoundFrom& item = *items.back();
-  const std::string guards = print_guards(items.first(items.size() - 1), filter, printer);
+  std::string guards = " WHERE true";
+  for (const Bound filter : filters)
+    guards += print_guards(items.first(items.size() - 1), filter, printer);
   const TypedSql array = print_expression(item.functions[0]->arguments[0], printer);
   PrintedSource& source = printer.sources[item.source] = {.columns = {array}};
   const std::string rows = nest_inputs(items, fmt::format("FROM {}{}", sql, guards), printer);

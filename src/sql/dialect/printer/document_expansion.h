@@ -8,13 +8,22 @@
 namespace fenceline::dialect {
 
 /// Whether `item` is such a call, and reads only columns of `inputs`.
-bool expands_document(const BoundFrom& item, std::span<const BoundFrom* const> inputs,
-                      const Printer& printer);
+bool reads_document(const BoundFrom& item, std::span<const BoundFrom* const> inputs,
+                    const Printer& printer);
+
+/// False in UPDATE and DELETE, whose join with the target could then not guard the call.
+bool can_move_expansion(const Printer& printer);
+
+/// For a call that stays in a lateral join. Returns a FROM item with the rows of `inputs`, whose
+/// SQL is `sql`, that satisfy the terms of `filter` that read only them.
+std::string guard_inputs(std::span<const BoundFrom* const> inputs, std::string_view sql,
+                         Bound filter, Printer& printer);
 
 /// Returns a FROM item that joins the call, which is the last of `items`, with the others, whose
-/// SQL is `sql`. The terms of `filter` that read only those guard the call. With
+/// SQL is `sql`. The terms of `filters` that read only those guard the call. With
 /// `keeps_unmatched_rows`, a call without rows yields NULL.
 std::string expand_document(std::span<const BoundFrom* const> items, std::string_view sql,
-                            Bound filter, bool keeps_unmatched_rows, Printer& printer);
+                            std::span<const Bound> filters, bool keeps_unmatched_rows,
+                            Printer& printer);
 
 }  // namespace fenceline::dialect

@@ -103,27 +103,29 @@ PrintedQuery print_function(const BoundFrom& item, Printer& printer) {
   return query;
 }
 
-/// Whether a LEFT JOIN of DuckDB accepts `term`: it has no subquery, reads only the source `right`,
-/// or is a comparison whose subqueries read one input. It disregards sources before `first_source`.
-bool is_native_join_term(const BoundExpression& term, SourceId first_source, SourceId right) {
-  if (!term.flags.has_subquery) return true;
-  bool reads_left = false;
-  const auto is_left = [&](Bound column) {
-    return column->source >= first_source && column->source != right;
+/// Whether a LEFT JOIN of DuckDB accepts `condition`. A term that reads only the source `right`
+/// filters that input. If another term has a subquery, all others must compare a value of one input
+/// with a value of the other. It disregards sources before `first_source`.
+bool is_native_join_condition(Bound condition, SourceId first_source, SourceId right) {
+  constexpr unsigned kLeft = 1;
+  constexpr unsigned kRight = 2;
+  const auto get_inputs = [&](Bound expression) {
+    unsigned inputs = 0;
+    visit_columns(*expression, [&](Bound column) {
+      if (column->source >= first_source) inputs |= column->source == right ? kRight : kLeft;
+    });
+    return inputs;
   };
-  visit_columns(term, [&](Bound column) { reads_left |= is_left(column); });
-  bool subquery_reads_left = false;
-  bool subquery_reads_right = false;
-  const auto visit_subqueries = [&](this const auto& self, Bound node) -> void {
-    visit_operands(*node, self);
-    if (node->subquery == nullptr) return;
-    const std::vector<Bound>& columns = node->subquery->outer_references;
-    subquery_reads_left |= std::ranges::any_of(columns, is_left);
-    subquery_reads_right |= std::ranges::contains(columns, right, &BoundExpression::source);
-  };
-  visit_subqueries(&term);
-  return !reads_left ||
-         (term.kind == BoundKind::kComparison && !(subquery_reads_left && subquery_reads_right));
+  bool has_subquery = false;
+  bool has_only_comparisons = true;
+  for (const Bound term : get_conjuncts(condition)) {
+    if (get_inputs(term) == kRight) continue;
+    has_subquery |= term->flags.has_subquery;
+    has_only_comparisons &=
+        term->kind == BoundKind::kComparison &&
+        get_inputs(term->arguments[0]) * get_inputs(term->arguments[1]) == kLeft * kRight;
+  }
+  return !has_subquery || has_only_comparisons;
 }
 
 bool reads_outer_column(Bound condition, const Printer& printer) {
@@ -158,11 +160,8 @@ bool needs_lateral_filter(const BoundFrom& join, const Printer& printer) {
   }
   if (join.join_kind != JoinKind::kLeft)
     return join.join_kind == JoinKind::kInner && join.right->is_lateral && is_correlated;
-  const auto is_native = [&](Bound term) {
-    return is_native_join_term(*term, first->source, join.right->source);
-  };
   return join.right->is_lateral || (is_correlated && join.condition->flags.has_subquery) ||
-         !std::ranges::all_of(get_conjuncts(join.condition), is_native);
+         !is_native_join_condition(join.condition, first->source, join.right->source);
 }
 
 /// `filter` is as in `print_from`.
@@ -201,8 +200,19 @@ std::string print_join(const BoundFrom& join, Bound filter, Printer& printer) {
   const bool is_inner = join.join_kind == JoinKind::kInner;
   // A condition of WHERE must see the NULLs with which an outer join extends a row.
   std::string left = print_item(*join.left, is_inner || is_left ? filter : nullptr, printer);
-  if (is_unconditional_join(join) && expands_document(*join.right, {&join.left, 1}, printer)) {
-    return expand_document(std::array{join.left, join.right}, left, filter, is_left, printer);
+  if ((is_inner || is_left) && reads_document(*join.right, {&join.left, 1}, printer)) {
+    const bool is_unconditional = is_unconditional_join(join);
+    const std::array filters{filter, is_inner && !is_unconditional ? join.condition : nullptr};
+    const std::array inputs{join.left, join.right};
+    if (!can_move_expansion(printer) ||
+        (!is_unconditional && (is_left || join.condition->flags.is_volatile))) {
+      left = guard_inputs({&join.left, 1}, left, filter, printer);
+    } else {
+      std::string rows = expand_document(inputs, left, filters, is_left, printer);
+      if (is_unconditional) return rows;
+      return nest_inputs(inputs, "FROM " + rows + print_condition("WHERE", join.condition, printer),
+                         printer);
+    }
   }
   std::string right = print_item(
       *join.right, is_inner || join.join_kind == JoinKind::kRight ? filter : nullptr, printer);
@@ -273,8 +283,8 @@ std::string print_item(const BoundFrom& item, Bound filter, Printer& printer) {
 std::string print_from(std::span<const BoundFrom* const> items, Printer& printer, Bound filter) {
   std::string sql;
   for (std::size_t index = 0; index < items.size(); ++index) {
-    if (expands_document(*items[index], items.first(index), printer)) {
-      sql = expand_document(items.first(index + 1), sql, filter, false, printer);
+    if (can_move_expansion(printer) && reads_document(*items[index], items.first(index), printer)) {
+      sql = expand_document(items.first(index + 1), sql, {&filter, 1}, false, printer);
     } else {
       sql += (sql.empty() ? "" : ", ") + print_item(*items[index], filter, printer);
     }
