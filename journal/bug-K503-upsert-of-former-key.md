@@ -1,9 +1,14 @@
-# K503: An upsert that changes a key refuses a later row with the former key
+# K503: An upsert that changed a key refused a later row with the former key
 
-Found by a model-run test. `INSERT INTO t VALUES (1), (1) ON CONFLICT (id) DO UPDATE SET id = 2` fails with 21000. PostgreSQL moves the row, and inserts the second one.
+Found by a model-run test. `INSERT INTO t VALUES (1), (1) ON CONFLICT (id) DO UPDATE SET id = 2` failed with 21000. PostgreSQL moves the row, and inserts the second one.
+A later row with the new key gave 23505 instead of 21000.
 
-**Cause.** Not examined in the code. The behavior fits a statement that matches all its rows against the table as it was at its start.
+**Cause.** The statement joins all proposed rows with the table as it was at its start, and refused the second row of each proposed key.
 
-**Open.** No fix was built. The error changes nothing.
+**Fix.** If `SET` can change the key, the rows after the one that updates a stored row are insertions. An insertion fails with 21000 if an earlier row of the statement has ended with its key.
 
-**Test.** `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[K503]` (expected failure)
+**Differences that remain.** Keys are checked at the end of the statement, as documented, so a row may take a key that a later row frees. `WHERE` is also evaluated for a row that is then inserted.
+
+**Cost.** A second window over the rows, only for an upsert that can change its key.
+
+**Test.** `tests/cluster/test_upsert_keys.py`

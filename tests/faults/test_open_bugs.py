@@ -81,9 +81,6 @@ def run_script(system, script):
 
 
 DIFFERENT_SCRIPTS = {
-    "K503": """CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
-        INSERT INTO t VALUES (1), (1) ON CONFLICT (id) DO UPDATE SET id = 2;
-        SELECT id FROM t ORDER BY id""",
     "G103": """DECLARE c CURSOR FOR SELECT pg_try_advisory_xact_lock(n)
         FROM generate_series(1, 5) n; FETCH 1 FROM c;
         SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'""",

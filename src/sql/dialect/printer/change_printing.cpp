@@ -31,7 +31,9 @@ class ChangePrinter {
     compute_generated_columns();
     if (!change_.conflict_columns.empty()) {
       resolve_conflicts(*change_.on_conflict);
-      if (change_.on_conflict->kind) compute_generated_columns();
+      // Clients match the returned rows to the proposed ones by position, and the join reorders
+      // them.
+      if (change_.returning.empty()) row_number_.clear();
     }
     Row returned;
     if (!change_.returning.empty()) {
@@ -199,23 +201,26 @@ class ChangePrinter {
     return branches.empty() ? "" : fmt::format(" WHERE CASE{} ELSE true END", branches);
   }
 
-  /// Joins the proposed rows with the stored ones. If one appears later, the statement restarts.
-  /// Returns the number of each row among those with its key, in the order of their insertion.
-  std::string join_proposed_rows() {
-    row_number_ = {{"row_number() OVER ()", kBigintType}};
-    nest_source();
+  /// Returns the number of `new_row_` among those with its key, in the order of the proposed rows.
+  std::string print_number_in_key() const {
     std::string has_null = "false";
     for (const std::size_t index : change_.conflict_columns) {
       if (!change_.target->relation->columns[index].is_in_primary_key)
         has_null += fmt::format(" OR {} IS NULL", new_row_[index].sql);
     }
-    choice_ = {make_sql(
-        kBigintType, "CASE WHEN {} THEN 1 ELSE row_number() OVER (PARTITION BY {} ORDER BY {}) END",
-        has_null, format_key(new_row_), row_number_[0].sql)};
+    return fmt::format(
+        "CASE WHEN {} THEN 1 ELSE row_number() OVER (PARTITION BY {} ORDER BY {}) END", has_null,
+        format_key(new_row_), row_number_[0].sql);
+  }
+
+  /// Joins the proposed rows with the stored ones. If one appears later, the statement restarts.
+  /// Returns the number of each row among those with its key, in the order of their insertion.
+  std::string join_proposed_rows() {
+    row_number_ = {{"row_number() OVER ()", kBigintType}};
+    nest_source();
+    choice_ = {{print_number_in_key(), kBigintType}};
     source_sql_ += print_row_checks();
     nest_source();
-    // Clients match the returned rows to the proposed ones by position, and the join reorders them.
-    if (change_.returning.empty()) row_number_.clear();
     source_sql_ += fmt::format(" LEFT JOIN {} ON true", print_target());
     for (const std::size_t index : change_.conflict_columns) {
       source_sql_ += fmt::format(" AND {} = {}{}", get_stored_row()[index].sql, new_row_[index].sql,
@@ -228,25 +233,67 @@ class ChangePrinter {
     return std::exchange(choice_, {})[0].sql;
   }
 
+  /// Whether DO UPDATE can give a row another value of the key that ON CONFLICT compares.
+  bool may_change_key(const BoundAction& action) const {
+    return std::ranges::any_of(change_.conflict_columns, [&](std::size_t index) {
+      const Bound value = action.new_row[index];
+      return value->kind != BoundKind::kColumn || value->index != index ||
+             (value->source != change_.target->source && value->source != change_.excluded_source);
+    });
+  }
+
+  std::string print_is_new() const { return fmt::format("{} IS NULL", row_id_[0].sql); }
+
+  /// Keeps the rows whose `number` is positive. Those above 1 lose their stored row, which has left
+  /// their key unless `check_inserted_keys` fails.
+  void unmatch_later_rows(std::string number) {
+    choice_ = {{std::move(number), kBigintType}};
+    nest_source();
+    number = std::exchange(choice_, {})[0].sql;
+    source_sql_ += fmt::format(" WHERE {} >= 1", number);
+    for (Row* row : {&row_id_, &printer_.sources[change_.target->source].columns}) {
+      for (TypedSql& column : *row)
+        column = make_sql(column.type, "CASE WHEN {} = 1 THEN {} END", number, column.sql);
+    }
+    nest_source();
+    printer_.sources[change_.excluded_source].columns = new_row_;
+  }
+
+  /// Fails for a proposed row whose key is that of a row which an earlier one has written.
+  void check_inserted_keys() {
+    nest_source();
+    source_sql_ +=
+        " QUALIFY " + make_first_change_check(fmt::format("CASE WHEN {} THEN {} ELSE 1 END",
+                                                          print_is_new(), print_number_in_key()));
+  }
+
   void resolve_conflicts(const BoundAction& action) {
     std::string number = join_proposed_rows();
-    const std::string is_new = fmt::format("{} IS NULL", row_id_[0].sql);
     if (!action.kind) {
-      source_sql_ += fmt::format(" WHERE {} AND {} = 1", is_new, number);
+      source_sql_ += fmt::format(" WHERE {} AND {} = 1", print_is_new(), number);
       return row_id_.clear();
     }
     if (action.condition != nullptr) {
       // Among the rows with one key, those before the first that passes it change nothing.
       number = fmt::format(
           "({0} + 1 - min(CASE WHEN {1} THEN {0} WHEN {2} THEN {0} END) OVER (PARTITION BY {3}))",
-          number, is_new, print_expression(action.condition, printer_).sql, format_key(new_row_));
+          number, print_is_new(), print_expression(action.condition, printer_).sql,
+          format_key(new_row_));
     }
-    source_sql_ += fmt::format(" {} {}", action.condition != nullptr ? "QUALIFY" : "WHERE",
-                               make_first_change_check(number));
+    // The general form needs a second window over all rows.
+    const bool changes_key = may_change_key(action);
+    if (changes_key) {
+      unmatch_later_rows(std::move(number));
+    } else {
+      source_sql_ += fmt::format(" {} {}", action.condition != nullptr ? "QUALIFY" : "WHERE",
+                                 make_first_change_check(number));
+    }
     for (const auto& [column, updated] : std::views::zip(new_row_, print_new_row(action))) {
-      column = make_sql(column.type, "CASE WHEN {} THEN {} ELSE {} END", is_new, column.sql,
+      column = make_sql(column.type, "CASE WHEN {} THEN {} ELSE {} END", print_is_new(), column.sql,
                         updated.sql);
     }
+    compute_generated_columns();
+    if (changes_key) check_inserted_keys();
   }
 
   /// Joins the source with the target, and sets `choice_` to the index of each row's action, or to
