@@ -239,6 +239,7 @@ Result<Duration> AdmissionController::admit_request(RequestClass request_class, 
   }
   if (request_class <= RequestClass::kUpload) {
     ++activity_.essential_count;
+    if (time_ < store_check_end_time_) store_check_.remove_tokens(1);
     return Duration::zero();
   }
   double rate = 0;
@@ -270,6 +271,7 @@ bool AdmissionController::admit_store_check(int request_count, TimePoint now) {
   if (time_ < expiry_time_) {
     if (!admit_paced_requests(kPacedCollection, request_count)) return false;
   } else {
+    store_check_end_time_ = time_ + kGrantLifetime;
     if (!store_check_.take_token()) return false;
     store_check_.remove_tokens(request_count - 1);
     activity_.other_count += request_count;

@@ -87,6 +87,8 @@ class AdmissionController {
   TokenBucket limit_;
   /// Applies only without a grant.
   TokenBucket store_check_;
+  /// Until then, the server's requests for the log and the leases take tokens of `store_check_`.
+  TimePoint store_check_end_time_;
   std::array<TokenBucket, kPacedClassCount> paced_;
 
   RateMeter lookup_demand_;

@@ -43,6 +43,12 @@ constexpr Duration kRequestTimeout = 10s;
 /// Longer than the listing delay, and than a race: a deletion during one would allow two winners.
 constexpr Duration kProbeSweepInterval = kRequestTimeout + 2s;
 
+/// Between two reads of a `CheckLease`, which its holder also renews.
+constexpr Duration kCheckLeaseInterval = 250ms;
+/// A `CheckLease` that stays unchanged for this long is taken over.
+constexpr Duration kCheckLeaseTimeout = 2s;
+constexpr Duration kCheckLeaseHandoverDelay = 500ms;
+
 RequestOptions make_options() { return {RequestClass::kLog, make_deadline(kRequestTimeout)}; }
 
 /// The checksum of `nonce` distinguishes a probe from any other key under `kProbePrefix`.
@@ -74,6 +80,61 @@ Task<Result<std::optional<EntityTag>>> write_probe(ObjectWriter& writer, std::st
     co_await sleep_for(kRetryDelay);
   }
 }
+
+/// A check without a grant takes most of the request limit, so the candidates take turns through
+/// one probe key. This only paces them: a check proceeds if the store fails a request for that key.
+class CheckLease {
+ public:
+  CheckLease(ObjectReader& reader, ObjectWriter& writer) : reader_(reader), writer_(writer) {}
+
+  const std::string& get_key() const { return key_; }
+  bool is_held() const { return is_held_; }
+
+  /// Acquires or renews the lease, unless that was just tried. Concurrent calls do not wait.
+  Task<> update_lease() {
+    if (Clock::now() < next_update_time_) co_return;
+    next_update_time_ = kNoDeadline;
+    const bool is_acquired = (co_await try_write_lease()).value_or(true);
+    // The pause covers this check's initial burst, and the first reads of the former holder's join.
+    if (std::exchange(is_contended_, !is_acquired) && is_acquired)
+      co_await sleep_for(kCheckLeaseHandoverDelay);
+    is_held_ = is_acquired;
+    next_update_time_ = make_deadline(kCheckLeaseInterval);
+  }
+
+ private:
+  /// Returns false if another candidate has the lease.
+  Task<Result<bool>> try_write_lease() {
+    const RequestOptions options{RequestClass::kLog, make_deadline(kCheckLeaseTimeout)};
+    const Result<ObjectContent> stored = co_await reader_.read_object(key_, options);
+    if (!stored && stored.error().code != ErrorCode::kNotFound)
+      co_return std::unexpected(stored.error());
+    WriteCondition condition{.must_be_absent = !stored};
+    if (stored) {
+      condition.expected_entity_tag = stored->entity_tag;
+      if (std::exchange(observed_tag_, stored->entity_tag) != stored->entity_tag)
+        expiry_time_ = make_deadline(kCheckLeaseTimeout);
+      if (!stored->bytes.get_view().starts_with(holder_id_) && Clock::now() < expiry_time_)
+        co_return false;
+    }
+    // The entity tag can be a hash of the content, which therefore changes with each renewal.
+    const SharedBytes bytes(holder_id_ + generate_random_bytes(kNonceSize));
+    const Result<EntityTag> result = co_await writer_.write_object(key_, bytes, condition, options);
+    if (!result && result.error().code != ErrorCode::kPreconditionFailed)
+      co_return std::unexpected(result.error());
+    co_return result.has_value();
+  }
+
+  ObjectReader& reader_;
+  ObjectWriter& writer_;
+  const std::string key_ = format_probe_key(std::string(2 * kNonceSize, '0'));
+  const std::string holder_id_ = generate_random_bytes(kNonceSize);
+  bool is_held_ = false;
+  bool is_contended_ = false;
+  Deadline next_update_time_ = Deadline::min();
+  std::optional<EntityTag> observed_tag_;
+  Deadline expiry_time_;
+};
 
 /// Races conditional writes on probe keys. A round is one race for each precondition, on one key.
 class PreconditionCheck {
@@ -107,6 +168,7 @@ class PreconditionCheck {
   /// Fails only for lack of permission. `delete_abandoned_probes` repeats any other failed
   /// deletion.
   Task<Status> delete_probes() {
+    if (lease_.is_held()) keys_.push_back(lease_.get_key());
     const auto result = co_await writer_.delete_objects(keys_, make_options());
     if (result || result.error().code != ErrorCode::kAccessDenied) co_return Status();
     co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
@@ -124,12 +186,17 @@ class PreconditionCheck {
   }
 
   /// A round is admitted as a whole, because its writes must be sent at the same time.
-  bool admit_round(int request_count) {
-    return admission_ == nullptr || admission_->admit_store_check(request_count, Clock::now());
+  Task<bool> admit_round(int request_count) {
+    if (admission_ == nullptr) co_return true;
+    if (!admission_->has_grant(Clock::now())) {
+      co_await lease_.update_lease();
+      if (!lease_.is_held()) co_return false;
+    }
+    co_return admission_->admit_store_check(request_count, Clock::now());
   }
 
   Task<Status> run_initial_round() {
-    while (!admit_round(2 * kInitialRacerCount + 1))
+    while (!co_await admit_round(2 * kInitialRacerCount + 1))
       co_await sleep_for(AdmissionController::kPacedRetryInterval);
     const absl::Cleanup record_duration = [this, start_time = Clock::now()] {
       initial_round_duration_ = std::max(initial_round_duration_, Clock::now() - start_time);
@@ -153,8 +220,10 @@ class PreconditionCheck {
   }
 
   Task<Status> run_round_if_needed(std::size_t concurrency) {
-    while (needs_further_round() && !admit_round(2 * kRacerCount))
+    while (needs_further_round()) {
+      if (co_await admit_round(2 * kRacerCount)) break;
       co_await sleep_for(AdmissionController::kPacedRetryInterval);
+    }
     if (!needs_further_round()) co_return Status();
     const absl::Cleanup record_duration = [this, concurrency, start_time = Clock::now()] {
       racing_time_ += (Clock::now() - start_time) / static_cast<int>(concurrency);
@@ -215,6 +284,7 @@ class PreconditionCheck {
   ObjectReader& reader_;
   ObjectWriter& writer_;
   AdmissionController* admission_;
+  CheckLease lease_{reader_, writer_};
   std::vector<std::string> keys_;
   /// The longest one.
   Duration initial_round_duration_{};

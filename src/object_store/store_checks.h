@@ -32,7 +32,8 @@ enum class QualificationScope : std::uint8_t {
 };
 
 /// A candidate's check. Records a violation in `kStoreRefusalKey`, and fails while that exists.
-/// Each round waits for the quota of `admission`, unless that is null.
+/// Each round waits for the quota of `admission`, unless that is null. Of the candidates that have
+/// no grant, one runs its rounds at a time.
 Task<Status> qualify_store(ObjectReader& reader, ObjectWriter& writer,
                            AdmissionController* admission = nullptr,
                            QualificationScope scope = QualificationScope::kAllRounds);

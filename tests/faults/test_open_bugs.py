@@ -116,19 +116,3 @@ def test_versions_of_many_open_transactions_stay_within_the_documented_size(star
             writer.execute(f"INSERT INTO t{index} VALUES ('b')")
     status = Path(f"/proc/{cluster.get_process_id('candidate-1')}/status").read_text()
     assert int(status.partition("VmHWM:")[2].split()[0]) >> 10 < 16 + 768 + 2.5 * 128
-
-
-@expect_failure("J952: each candidate takes 3/4 of the limit")
-def test_candidates_that_start_together_stay_within_the_limit(start_deployment):
-    deployment = start_deployment("--store-request-limit=200", candidates=3, replicas=0)
-    for candidate in deployment.candidates:
-        candidate.kill()
-    deployment.store.set_request_limit(200)
-    for candidate in deployment.candidates:
-        candidate.start()
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: deployment.store.get_statistics()["throttled"], timeout_s=30)
-    deployment.store.set_request_limit(0)
-    for candidate in deployment.candidates:
-        candidate.wait_until_ready()
-    assert deployment.store.get_statistics()["throttled"] == 0

@@ -156,3 +156,21 @@ def test_failing_listing_is_logged_before_its_deadline(start_workload):
         for index in range(3):
             connection.execute(f"CREATE TABLE events_{index} (id integer)")
     wait_until(lambda: "%2Flog%2F: status=500" in deployment.candidates[0].read_log())
+
+
+@pytest.mark.uninstrumented("the candidates must be able to exceed the store's limit")
+def test_candidates_that_start_together_stay_within_the_limit(start_deployment):
+    deployment = start_deployment("--store-request-limit=200", candidates=3, replicas=0)
+    for candidate in deployment.candidates:
+        candidate.kill()
+    deployment.store.set_request_limit(200)
+    for candidate in deployment.candidates:
+        candidate.start()
+    wait_until(
+        lambda: (
+            deployment.store.get_statistics()["throttled"]
+            or all(candidate.get_role() for candidate in deployment.candidates)
+        ),
+        timeout_s=120,
+    )
+    assert deployment.store.get_statistics()["throttled"] == 0

@@ -281,6 +281,39 @@ TEST(store_qualification, stays_within_its_quota) {
   }
 }
 
+/// Sets `write_rate`, that of all candidates, if this is the first one to pass.
+Task<Status> run_candidate(MemoryObjectStore& store, SimulatedWriter& writer,
+                           std::optional<double>& write_rate) {
+  AdmissionController admission(kRequestLimit);
+  const TimePoint start_time = Clock::now();
+  CO_RETURN_IF_ERROR(co_await qualify_store(store, writer, &admission));
+  const std::chrono::duration<double> duration = Clock::now() - start_time;
+  if (!write_rate) write_rate = static_cast<double>(writer.get_write_count()) / duration.count();
+  co_return Status();
+}
+
+Task<> run_concurrent_qualifications(simulator::Scheduler& scheduler, std::size_t candidate_count,
+                                     std::optional<double>& write_rate) {
+  MemoryObjectStore store;
+  SimulatedWriter writer(store, scheduler, {.has_s3_latency = true});
+  const auto start_candidate = [&](std::size_t) {
+    return run_candidate(store, writer, write_rate);
+  };
+  expect_ok(co_await run_concurrently(candidate_count, candidate_count, start_candidate));
+  const auto remaining_objects = co_await store.list_objects("", "", {});
+  EXPECT_EQ(remaining_objects->size(), 0U);
+}
+
+TEST(store_qualification, candidates_without_a_primary_share_the_quota_of_one) {
+  for (const std::size_t candidate_count : {2, 5}) {
+    std::optional<double> write_rate;
+    run_simulation(candidate_count, [&](simulator::Scheduler& scheduler) {
+      return run_concurrent_qualifications(scheduler, candidate_count, write_rate);
+    });
+    EXPECT_NEAR(write_rate.value_or(0), 0.75 * kRequestLimit, 0.075 * kRequestLimit);
+  }
+}
+
 TEST(store_qualification, refuses_a_race_window_of_one_millisecond_within_a_low_quota) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     Status status;
