@@ -185,6 +185,23 @@ def test_second_run_reads_the_sequence_values_of_the_session(sessions, template,
     assert fetch_value(writer, f"SELECT {call}") == 3
 
 
+@pytest.mark.parametrize(
+    "template", ["SELECT ({})", "UPDATE t SET v = ({}) WHERE id = 1 RETURNING v"]
+)
+def test_restart_for_memory_reads_the_sequence_values_of_the_session(small_sessions, template):
+    sessions = small_sessions
+    connection = sessions.connect()
+    connection.execute("SELECT nextval('s')")
+    # The query finds its row only if lastval() is that of the former statement.
+    sql = template.format(LARGE_QUERY.format(first="lastval() + 0 * nextval('s')", sleep_s=0))
+    with hold_memory(sessions):
+        statement = sessions.executor.submit(connection.execute, sql)
+        wait_for_memory_queue(sessions, statement)
+        assert not statement.done()
+    assert statement.result().fetchall() == [(1,)]
+    assert fetch_value(connection, "SELECT lastval()") > 2
+
+
 def test_discarded_run_defines_no_sequence_value(sessions):
     writer = sessions.connect()
     run_after_wait(sessions, writer, "UPDATE t SET v = nextval('s')", "DELETE FROM t")
