@@ -4,7 +4,7 @@ Found by a model-run test. One row in each of 200 tables with 8 MB of bounds too
 
 **Cause.** The write set keeps the committed version of each table, and only the cache counted those.
 
-**Fix.** A transaction reserves what they take beyond 32 MiB.
+**Fix.** A transaction reserves what they take beyond 32 MiB. [J903](bug-J903-transactions-keep-versions.md) replaced that rule.
 
 **Rejected.** Reserving all of it would charge one cached version once for each concurrent writer.
 

@@ -75,6 +75,7 @@ Task<Status> TableAccess::update_view(TableId id, std::shared_ptr<const CatalogS
     CO_ASSIGN_OR_RETURN(base.version,
                         co_await catalog_.load_table(*entry, services_.cache.find_interruption()));
   }
+  CO_ASSIGN_OR_RETURN(base.version, co_await version_memory_.keep_version(base.version));
   CO_RETURN_IF_ERROR(co_await overlays_[id].follow_commits(services_, base, snapshot,
                                                            recent_changes_, next_overlay_counter_));
   CO_ASSIGN_OR_RETURN(auto view, co_await overlays_[id].apply_rows(

@@ -5,6 +5,7 @@
 #include "common/memory_budget.h"
 #include "transaction/commit_dependencies.h"
 #include "transaction/table_overlay.h"
+#include "transaction/version_memory.h"
 
 namespace fenceline {
 
@@ -12,12 +13,14 @@ namespace fenceline {
 class TableAccess {
  public:
   TableAccess(const Catalog& catalog, const RecentRowChanges& recent_changes, const LockSet& locks,
-              WriteSet& write_set, CommitDependencies& dependencies, WriterServices services)
+              WriteSet& write_set, CommitDependencies& dependencies, VersionMemory& version_memory,
+              WriterServices services)
       : catalog_(catalog),
         recent_changes_(recent_changes),
         locks_(locks),
         write_set_(write_set),
         dependencies_(dependencies),
+        version_memory_(version_memory),
         services_(services) {}
 
   /// Returns `proposed`, or else the committed state of the locked `table`.
@@ -57,6 +60,7 @@ class TableAccess {
   const LockSet& locks_;
   WriteSet& write_set_;
   CommitDependencies& dependencies_;
+  VersionMemory& version_memory_;
   const WriterServices services_;
   std::map<TableId, TableOverlay> overlays_;
   /// Above the counters of the uploaded objects.

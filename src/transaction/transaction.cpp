@@ -11,15 +11,16 @@ namespace fenceline {
 
 Result<std::unique_ptr<Transaction>> Transaction::begin(
     TransactionManager& manager, std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
-    const Interruption& interruption, std::int32_t process_id) {
+    const Interruption& interruption, std::int32_t process_id, UserMemory* user) {
   ASSIGN_OR_RETURN(auto ticket, manager.log_.begin_transaction());
   return std::unique_ptr<Transaction>(new Transaction(
-      manager, std::move(ticket), std::move(pinned_snapshot), interruption, process_id));
+      manager, std::move(ticket), std::move(pinned_snapshot), interruption, process_id, user));
 }
 
 Transaction::Transaction(TransactionManager& manager, std::shared_ptr<TransactionTicket> ticket,
                          std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
-                         const Interruption& interruption, std::int32_t process_id)
+                         const Interruption& interruption, std::int32_t process_id,
+                         UserMemory* user)
     : manager_(manager),
       limits_{interruption},
       locks_(manager.lock_table_, manager.lock_validator_, {ticket->id, process_id},
@@ -27,6 +28,7 @@ Transaction::Transaction(TransactionManager& manager, std::shared_ptr<Transactio
       uploader_(std::make_shared<Uploader>(manager.cache_, manager.writer_, std::move(ticket),
                                            interruption)),
       pinned_snapshot_(std::move(pinned_snapshot)),
+      version_memory_(user, interruption),
       dependencies_(manager.proposed_versions_, manager.replication_, locks_, write_set_, limits_),
       throttle_(get_write_memory_size() / 2) {}
 
@@ -96,6 +98,7 @@ Task<Status> Transaction::open_exclusive_table(TableId table) {
   CO_ASSIGN_OR_RETURN(NewestVersion newest, dependencies_.add_predecessor(table));
   CO_ASSIGN_OR_RETURN(TableState base, co_await tables_.load_state(table, std::move(newest.state)));
   if (pinned_snapshot_) CO_RETURN_IF_ERROR(co_await check_pinned_version(base));
+  CO_ASSIGN_OR_RETURN(base.version, co_await version_memory_.keep_version(base.version));
   TableState current = base;
   if (write_set_.is_open(table) && write_set_.get_table(table).is_changed()) {
     CO_ASSIGN_OR_RETURN(current, co_await tables_.merge_changes(&write_set_.get_table(table), base,
@@ -113,6 +116,7 @@ Task<Status> Transaction::open_shared_table(TableId table) {
     if (pinned == nullptr || pinned->definition_version != base.entry.definition_version)
       co_return make_concurrent_update_error(base.entry.name);
   }
+  CO_ASSIGN_OR_RETURN(base.version, co_await version_memory_.keep_version(base.version));
   write_set_.open_shared_table(std::move(base));
   co_return Status();
 }

@@ -104,10 +104,10 @@ class Transaction {
   };
 
   /// With `pinned_snapshot` (REPEATABLE READ), rows that changed since cannot be written.
-  /// Errors: kReadOnlyTransaction.
+  /// `user` is that of a session; see `VersionMemory`. Errors: kReadOnlyTransaction.
   static Result<std::unique_ptr<Transaction>> begin(
       TransactionManager& manager, std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
-      const Interruption& interruption, std::int32_t process_id = 0);
+      const Interruption& interruption, std::int32_t process_id = 0, UserMemory* user = nullptr);
 
   LockSet& get_locks() { return locks_; }
   const WriteSet& get_write_set() const { return write_set_; }
@@ -190,7 +190,7 @@ class Transaction {
  private:
   Transaction(TransactionManager& manager, std::shared_ptr<TransactionTicket> ticket,
               std::shared_ptr<const CatalogSnapshot> pinned_snapshot,
-              const Interruption& interruption, std::int32_t process_id);
+              const Interruption& interruption, std::int32_t process_id, UserMemory* user);
 
   using MemberList = std::span<const std::shared_ptr<const SharedChanges>>;
 
@@ -221,6 +221,7 @@ class Transaction {
   LockSet locks_;
   std::shared_ptr<Uploader> uploader_;
   std::shared_ptr<const CatalogSnapshot> pinned_snapshot_;
+  VersionMemory version_memory_;
   WriteSet write_set_;
   CommitDependencies dependencies_;
   ChangeRecorder recorder_;
@@ -234,8 +235,9 @@ class Transaction {
   RowLocker row_locker_{
       manager_.catalog_, manager_.proposed_versions_, locks_, write_set_, dependencies_,
       pinned_snapshot_};
-  TableAccess tables_{manager_.catalog_, manager_.recent_changes_, locks_, write_set_,
-                      dependencies_,     get_writer_services()};
+  TableAccess tables_{
+      manager_.catalog_, manager_.recent_changes_, locks_, write_set_, dependencies_,
+      version_memory_,   get_writer_services()};
   /// The last member, because a leader can use `locks_` until it is destroyed.
   std::optional<CommitQueue::Ticket> ticket_;
 };

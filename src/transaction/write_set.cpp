@@ -99,7 +99,6 @@ std::size_t WriteSet::measure_changes_since(const WriteSet& earlier) const {
 void WriteSet::open_table(TableState base) {
   const TableId id = base.entry.id;
   FENCELINE_ASSERT(!is_exclusive(id));
-  if (!is_open(id)) base_size_ += measure_difference(*base.version, nullptr);
   tables_[id] = {base};
   pending_tables_.erase(id);
   set_state(id, std::move(base));

@@ -75,8 +75,6 @@ class WriteSet {
 
   /// The memory of the definitions and partition maps that the transaction has made.
   std::size_t get_changed_size() const { return changed_size_; }
-  /// That of the committed versions when their tables were opened.
-  std::size_t get_base_size() const { return base_size_; }
   /// The part of `get_changed_size` which `earlier`, a former state of this write set, does not
   /// share.
   std::size_t measure_changes_since(const WriteSet& earlier) const;
@@ -105,7 +103,6 @@ class WriteSet {
   /// The terms of `changed_size_`.
   std::map<TableId, std::size_t> changed_sizes_;
   std::size_t changed_size_ = 0;
-  std::size_t base_size_ = 0;
 };
 
 }  // namespace fenceline

@@ -177,3 +177,24 @@ def test_concurrent_build_of_a_large_partition_stays_within_the_documented_size(
 @pytest.mark.uninstrumented("it measures resident memory")
 def test_blocking_build_of_a_large_partition_stays_within_the_documented_size(start_deployment):
     check_large_build_size(start_deployment, "CREATE INDEX ON lines (invoice)")
+
+
+@pytest.mark.slow
+@pytest.mark.emulator
+@pytest.mark.uninstrumented("it measures resident memory")
+def test_versions_of_many_open_transactions_stay_within_the_documented_size(start_cluster):
+    cluster = start_cluster("--query-memory=128MiB", "--memory-cache=16MiB", replicas=0)
+    values = ", ".join(f"repeat('a', 8000) || {index}" for index in range(1000))
+    with cluster.connect() as connection:
+        for index in range(150):
+            connection.execute(
+                f"""CREATE TABLE t{index} (code text) PARTITION BY LIST (code);
+                ALTER TABLE t{index} ADD PARTITION codes FOR VALUES IN ('b', {values})"""
+            )
+    with contextlib.ExitStack() as stack, contextlib.suppress(OutOfMemory):
+        for index in range(150):
+            if index % 3 == 0:
+                writer = stack.enter_context(contextlib.closing(cluster.connect(autocommit=False)))
+            writer.execute(f"INSERT INTO t{index} VALUES ('b')")
+    status = Path(f"/proc/{cluster.get_process_id('candidate-1')}/status").read_text()
+    assert int(status.partition("VmHWM:")[2].split()[0]) >> 10 < 16 + 768 + 2.5 * 128

@@ -22,15 +22,6 @@ constexpr NamedObjectKind kPortalKind{
     "cursor", "cursors and portals", ErrorCode::kDuplicateCursor, ErrorCode::kInvalidCursorName,
     1000,     std::size_t{256} << 20};
 
-/// Concurrent writers share the committed versions with the cache, unless it has evicted them. So
-/// only the excess of a transaction with very many or very large tables counts.
-std::size_t get_definition_size(const Transaction& writer) {
-  constexpr std::size_t kMaxSharedSize = 32 << 20;
-  const WriteSet& tables = writer.get_write_set();
-  return tables.get_changed_size() + std::max(tables.get_base_size(), kMaxSharedSize) -
-         kMaxSharedSize;
-}
-
 }  // namespace
 
 SessionTransaction::SessionTransaction(const SessionServices& services, SettingsState& settings,
@@ -163,7 +154,7 @@ Result<std::shared_ptr<Transaction>> SessionTransaction::get_writer(std::string_
   RETURN_IF_ERROR(check_writable(command));
   if (!writer_) {
     ASSIGN_OR_RETURN(writer_, Transaction::begin(*services_.transactions, pinned_snapshot_,
-                                                 interruption_, process_id_));
+                                                 interruption_, process_id_, &user_memory_));
   }
   writer_->set_lock_timeout(settings_.get_current()->lock_timeout);
   writer_->get_row_locker().begin_statement(true);
@@ -203,7 +194,8 @@ Task<Status> SessionTransaction::flush_inserts() {
 }
 
 Task<Status> SessionTransaction::finish_write(Status status, Reply success) {
-  if (status && writer_) status = definition_memory_.resize(get_definition_size(*writer_));
+  if (status && writer_)
+    status = definition_memory_.resize(writer_->get_write_set().get_changed_size());
   Reply reply = status ? std::move(success) : reply::Failure{status.error().code};
   if (writer_)
     CO_RETURN_IF_ERROR(co_await writer_->get_dependencies().wait_before_reply(std::move(reply)));
@@ -319,7 +311,7 @@ Status SessionTransaction::roll_back_to_savepoint(std::string_view name) {
   close_portals_from(savepoint->next_portal_sequence);
   if (savepoint->changes) {
     writer_->roll_back_to(*savepoint->changes);
-    definition_memory_.shrink(get_definition_size(*writer_));
+    definition_memory_.shrink(writer_->get_write_set().get_changed_size());
     sequences_.get_replaced_counters()->roll_back(*writer_);
     ++change_sequence_;
   } else {

@@ -164,6 +164,7 @@ class SessionTransaction {
   SessionSequences& sequences_;
   const Interruption& interruption_;
   const std::int32_t process_id_;
+  UserMemory& user_memory_ = MemoryAccountScope::get_current_account()->get_user();
   std::function<Status()> check_client_;
   Backend* backend_ = nullptr;
   TransactionStatus status_ = TransactionStatus::kIdle;
