@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
 #include <ranges>
 
 namespace fenceline::transfer {
@@ -151,7 +150,7 @@ Status ImportLedger::remove_imported_objects(SqlClient& client, std::vector<Obje
   const std::size_t imported_count = std::erase_if(objects, is_imported);
   // Only a later count includes the rows of every entry that was read.
   ASSIGN_OR_RETURN(const ImportTarget current, ImportTarget::describe(client, target_.quoted_name));
-  if (!current.has_rows) {
+  if (current.row_count == 0) {
     if (imported_count == 0) return {};
     return make_error(ErrorCode::kDataException,
                       "some of these objects were imported into {}, but it has no rows; to import "
@@ -279,6 +278,24 @@ Result<bool> ImportLedger::has_only_own_batches(SqlClient& client, const std::st
   return has_history_since(client, target_, since);
 }
 
+Result<bool> ImportLedger::has_expected_row_count(SqlClient& client) const {
+  // One statement reads the count and the entries at one position.
+  const std::string sql = fmt::format(
+      "SELECT {}, definition_version, batch_time FROM fenceline.tables LEFT JOIN (SELECT DISTINCT "
+      "{} AS batch_time FROM {} WHERE {} AND isfinite(imported_at)) batches ON true WHERE "
+      "schema_name = $1 AND table_name = $2",
+      target_.format_row_count(), format_microseconds("imported_at"), quoted_name_, own_condition_);
+  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {target_.schema, target_.stored_name}));
+  if (rows.empty() || rows[0].at(1) != target_.definition_version) return false;
+  std::uint64_t expected_count = target_.row_count;
+  const std::scoped_lock lock(loaded_batches_->mutex);
+  for (const std::vector<std::string>& row : rows) {
+    const auto batch = loaded_batches_->row_counts.find(row.at(2));
+    if (batch != loaded_batches_->row_counts.end()) expected_count += batch->second;
+  }
+  return std::stoull(rows[0].at(0)) == expected_count;
+}
+
 std::unexpected<Error> ImportLedger::make_foreign_entry_error(
     std::span<const ForeignEntry> entries) const {
   const ForeignEntry& first = entries.front();
@@ -387,14 +404,20 @@ Result<std::vector<ObjectInput>> ImportLedger::insert_entries(
   return inserted_objects;
 }
 
-Status ImportLedger::finish_batch(SqlClient& client, std::span<const ObjectInput> objects) const {
-  const std::string sql = fmt::format(
+Status ImportLedger::finish_batch(SqlClient& client, std::span<const ObjectInput> objects,
+                                  std::uint64_t row_count) const {
+  ASSIGN_OR_RETURN(const auto rows,
+                   client.fetch_rows("SELECT " + format_microseconds("now()"), {}));
+  const std::string& batch_time = rows.at(0).at(0);
+  RETURN_IF_ERROR(client.execute(fmt::format(
       "SELECT set_config('application_name', left(current_setting('application_name'), 40) || "
-      "'{}' || {}, true)",
-      kBatchLabel, format_microseconds("now()"));
-  RETURN_IF_ERROR(client.fetch_rows(sql, {}));
+      "'{}{}', true)",
+      kBatchLabel, batch_time)));
   // The history has the name at the transaction's last write.
-  return archive_entries(client, objects);
+  RETURN_IF_ERROR(archive_entries(client, objects));
+  const std::scoped_lock lock(loaded_batches_->mutex);
+  loaded_batches_->row_counts[batch_time] += row_count;
+  return {};
 }
 
 Status ImportLedger::replace_entries(SqlClient& client,
@@ -423,29 +446,25 @@ Status ImportLedger::check_table_identity(SqlClient& client) const {
                     target_.quoted_name);
 }
 
-Status ImportLedger::check_moved_rows(SqlClient& client,
+Status ImportLedger::check_moved_rows(SqlClient& client, const std::string& dsn,
                                       std::span<const ObjectInput> objects) const {
-  ASSIGN_OR_RETURN(const RowHistory history,
-                   RowHistory::fetch(client, target_, target_.start_time));
-  std::int64_t min_microseconds = std::numeric_limits<std::int64_t>::min();
-  if (!history.has_other_commits) {
-    // A history that lacks the commit of a new entry would also lack a move of its rows.
-    const std::string sql = fmt::format(
-        "SELECT has_table_privilege({}::oid, 'SELECT') AND EXISTS (SELECT 1 FROM fenceline.history "
-        "WHERE committed_at >= $1::timestamptz), {}",
-        target_.stored_oid, format_microseconds("$1::timestamptz"));
-    ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {target_.start_time}));
-    if (rows.at(0).at(0) == "t") return {};
-    min_microseconds = std::stoll(rows[0].at(1));
-  }
   ASSIGN_OR_RETURN(std::vector<ForeignEntry> entries, fetch_foreign_entries(client, objects));
-  std::erase_if(entries,
-                [&](const ForeignEntry& entry) { return entry.microseconds < min_microseconds; });
   // `insert_entries` has written those of the parent.
   std::erase_if(entries, [&](const ForeignEntry& entry) {
     return entry.table_condition == "table_oid = " + target_.stored_oid;
   });
   if (entries.empty()) return {};
+  ASSIGN_OR_RETURN(SqlClient reader, SqlClient::connect(dsn));
+  ASSIGN_OR_RETURN(bool lacks_rows, has_only_own_batches(reader, target_.start_time));
+  if (lacks_rows) return {};
+  // Without a history, the row count serves for the entries that were known at the start. In a
+  // ledger without an archive, the name of a batch does not reach the history.
+  ASSIGN_OR_RETURN(const bool has_history, has_history_since(reader, target_, target_.start_time));
+  if ((!has_history || !has_identity_columns_) &&
+      entries.back().microseconds < target_.start_microseconds) {
+    ASSIGN_OR_RETURN(lacks_rows, has_expected_row_count(reader));
+  }
+  if (lacks_rows) return {};
   return make_foreign_entry_error(entries);
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <mutex>
 #include <set>
 
 #include "transfer/import_target.h"
@@ -39,16 +41,18 @@ class ImportLedger {
   /// Fails if another entry has another entity tag.
   Result<std::vector<ObjectInput>> insert_entries(SqlClient& client,
                                                   std::span<const ObjectInput> objects) const;
-  /// Follows the load of `objects`, the result of `insert_entries`. Gives the transaction a name in
-  /// `fenceline.history` that refers to those entries.
-  [[nodiscard]] Status finish_batch(SqlClient& client, std::span<const ObjectInput> objects) const;
+  /// Follows the load of `objects`, the result of `insert_entries`, which had `row_count` rows.
+  /// Gives the transaction a name in `fenceline.history` that refers to those entries.
+  [[nodiscard]] Status finish_batch(SqlClient& client, std::span<const ObjectInput> objects,
+                                    std::uint64_t row_count) const;
   /// Records, in the open transaction, that `objects` replace the rows of a partition.
   [[nodiscard]] Status replace_entries(SqlClient& client,
                                        std::span<const ObjectInput> objects) const;
   /// Fails if the name now refers to another table. The open transaction must have locked it.
   [[nodiscard]] Status check_table_identity(SqlClient& client) const;
   /// Fails if the table can have received the rows of `objects` from another one since `open`.
-  [[nodiscard]] Status check_moved_rows(SqlClient& client,
+  /// It reads the proof of the contrary on a new connection to `dsn`.
+  [[nodiscard]] Status check_moved_rows(SqlClient& client, const std::string& dsn,
                                         std::span<const ObjectInput> objects) const;
 
  private:
@@ -63,6 +67,13 @@ class ImportLedger {
     bool is_archived = false;
     /// Equal for entries between whose URLs the ledger has none of another object.
     std::size_t range_index = 0;
+  };
+
+  /// The batches that may have committed since `open`.
+  struct LoadedBatches {
+    std::mutex mutex;
+    /// By the time of their entries, in microseconds.
+    std::map<std::string, std::uint64_t> row_counts;
   };
 
   [[nodiscard]] Status prepare_table(SqlClient& client);
@@ -93,6 +104,9 @@ class ImportLedger {
   std::string make_foreign_condition(const std::string& quoted_ledger_name, bool is_archived) const;
   /// Whether the history proves that only this table's own batches gave it rows from `since` on.
   Result<bool> has_only_own_batches(SqlClient& client, const std::string& since) const;
+  /// Whether the table has the definition that it had at `open`, and its row count has changed by
+  /// exactly that of the committed `loaded_batches_`. No transaction may be open.
+  Result<bool> has_expected_row_count(SqlClient& client) const;
   std::unexpected<Error> make_foreign_entry_error(std::span<const ForeignEntry> entries) const;
   std::unexpected<Error> make_change_error(std::string_view url) const;
 
@@ -105,6 +119,7 @@ class ImportLedger {
   std::string inherited_condition_;
   /// For a partition: the entries of its parent that `remove_imported_objects` has seen.
   std::map<std::string, std::string> parent_entity_tags_;
+  std::unique_ptr<LoadedBatches> loaded_batches_ = std::make_unique<LoadedBatches>();
 };
 
 }  // namespace fenceline::transfer

@@ -15,7 +15,8 @@ Result<ImportTarget> ImportTarget::describe(SqlClient& client, const std::string
   // The catalogs need no privilege on the table, and their row counts are exact.
   const char* sql =
       "SELECT nspname, c.relname, c.oid, s.relname, s.oid, incarnation_id || '/' || table_id, "
-      "now(), row_count > 0, partition_count > 1 "
+      "now(), row_count, definition_version, partition_count > 1, "
+      "(extract(epoch FROM now()) * 1000000)::bigint "
       "FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace "
       "LEFT JOIN pg_catalog.pg_inherits ON inhrelid = c.oid "
       "JOIN pg_catalog.pg_class s ON s.oid = coalesce(inhparent, c.oid) "
@@ -32,17 +33,22 @@ Result<ImportTarget> ImportTarget::describe(SqlClient& client, const std::string
                       .stored_oid = row[4],
                       .identity = row[5],
                       .start_time = row[6],
-                      .has_rows = row[7] == "t",
-                      .has_several_partitions = row[8] == "t"};
+                      .start_microseconds = std::stoll(row[10]),
+                      .row_count = std::stoull(row[7]),
+                      .definition_version = row[8],
+                      .has_several_partitions = row[9] == "t"};
   if (!target.is_partition()) return target;
-  ASSIGN_OR_RETURN(
-      const auto filled_partitions,
-      client.fetch_rows("SELECT 1 FROM fenceline.partitions WHERE schema_name = $1 "
-                        "AND table_name = $2 AND partition_name = $3 AND row_count > 0",
-                        {target.schema, target.stored_name, target.name}));
-  target.has_rows = !filled_partitions.empty();
+  ASSIGN_OR_RETURN(target.row_count, client.fetch_integer("SELECT " + target.format_row_count()));
   target.has_several_partitions = false;
   return target;
+}
+
+std::string ImportTarget::format_row_count() const {
+  return fmt::format(
+      "coalesce((SELECT row_count FROM fenceline.{} WHERE schema_name = {} AND table_name = {}{}), "
+      "0)",
+      is_partition() ? "partitions" : "tables", quote_literal(schema), quote_literal(stored_name),
+      is_partition() ? " AND partition_name = " + quote_literal(name) : "");
 }
 
 Result<RowHistory> RowHistory::fetch(SqlClient& client, const ImportTarget& target,

@@ -11,6 +11,8 @@ struct ImportTarget {
   static Result<ImportTarget> describe(SqlClient& client, const std::string& quoted_name);
 
   bool is_partition() const { return stored_oid != oid; }
+  /// Returns an SQL expression for the present `row_count`.
+  std::string format_row_count() const;
 
   std::string quoted_name;
   std::string schema;
@@ -21,9 +23,12 @@ struct ImportTarget {
   std::string stored_oid;
   /// The database's incarnation and the stored table's ID. Unlike an OID, no other table gets it.
   std::string identity;
-  /// The text of a timestamptz on the server's clock.
+  /// The text of a timestamptz on the server's clock, and its value.
   std::string start_time;
-  bool has_rows = false;
+  std::int64_t start_microseconds = 0;
+  std::uint64_t row_count = 0;
+  /// That of the stored table.
+  std::string definition_version;
   bool has_several_partitions = false;
 };
 

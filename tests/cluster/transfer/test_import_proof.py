@@ -1,6 +1,9 @@
 """A file of another table loads only if the history shows each origin of the target's rows."""
 
+import uuid
+
 import pytest
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from support.object_source import MONTH_FILES, MONTH_ROWS, ObjectSource
 from support.rewriting_proxy import start_rewriting_proxy
 from support.statements import copy_in, copy_out
@@ -109,10 +112,7 @@ def test_batch_that_spans_the_entry_of_another_table_is_its_own(cluster, databas
     assert source.read_rows() == [(1, 0), *MONTH_ROWS]
 
 
-OLDER_ENTRY = pytest.mark.xfail(reason="K309: no history", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("is_entry_older", [False, pytest.param(True, marks=OLDER_ENTRY)])
+@pytest.mark.parametrize("is_entry_older", [False, True])
 def test_refuses_files_whose_rows_arrive_during_an_import_without_the_history(
     start_cluster, is_entry_older
 ):
@@ -141,3 +141,59 @@ def test_refuses_files_whose_rows_arrive_during_an_import_without_the_history(
         with start_rewriting_proxy(cluster.dsns["candidate-1"], copy_before_second_batch) as dsn:
             assert "another table" in source.run_import(dsn=dsn, exit_status=1)
         assert source.read_rows() == MONTH_ROWS[:4]
+
+
+def copy_rows(database):
+    copy_in(database, "COPY target FROM STDIN", copy_out(database, "COPY source TO STDOUT"))
+
+
+def replace_imported_partition(database):
+    """Keeps the row count of `target`."""
+    database.execute(
+        "ALTER TABLE target TRUNCATE PARTITION p1, EXCHANGE PARTITION p2 WITH TABLE source"
+    )
+
+
+@pytest.fixture
+def loader_dsn(cluster, database, source):
+    """That of a user who cannot read `target`, and therefore sees none of its history."""
+    source.write_objects(MONTH_FILES)
+    database.execute("CREATE TABLE source (LIKE target)")
+    source.run_import(key="month=2", table="source")
+    name = f"loader_{uuid.uuid4().hex}"
+    database.execute(
+        f"""CREATE USER {name} PASSWORD 'loader'; GRANT INSERT ON target TO {name};
+        GRANT SELECT, INSERT ON fenceline_imported_files TO {name}"""
+    )
+    return make_conninfo(cluster.primary_dsn, user=name, password="loader")
+
+
+@pytest.mark.parametrize("move_rows", [copy_rows, replace_imported_partition])
+@pytest.mark.parametrize("sees_history", [False, True])
+def test_refuses_the_rows_of_an_older_entry_that_arrive_during_an_import(
+    cluster, database, source, loader_dsn, move_rows, sees_history
+):
+    batches = []
+
+    def move_before_second_batch(data):
+        if b"BEGIN ISOLATION" in data:
+            batches.append(data)
+            if len(batches) == 2:
+                move_rows(database)
+        return data
+
+    with start_rewriting_proxy(cluster.dsns["candidate-1"], move_before_second_batch) as dsn:
+        if not sees_history:
+            user = conninfo_to_dict(loader_dsn)["user"]
+            dsn = make_conninfo(dsn, user=user, password="loader")
+        assert "another table" in source.run_import("--jobs=1", dsn=dsn, exit_status=1)
+    assert source.read_rows().count((2, 2)) == 2
+
+
+@pytest.mark.parametrize("job_count", [1, 8])
+def test_loads_the_files_of_another_table_into_an_empty_one_without_the_history(
+    database, source, loader_dsn, job_count
+):
+    source.run_import(table="source")
+    source.run_import(f"--jobs={job_count}", dsn=loader_dsn)
+    assert source.read_rows() == MONTH_ROWS
