@@ -281,3 +281,23 @@ def test_restore_accepts_intervals_with_a_field(database, reference, migrate_dat
     ):
         with expect_error("0A000"):
             database.execute(f"SELECT {literal}")
+
+
+def test_catalogs_show_the_foreign_keys_of_a_partition(database, reference):
+    schema = """CREATE TABLE accounts (id int PRIMARY KEY);
+        CREATE TABLE lines (id int, account int REFERENCES accounts) PARTITION BY LIST (id);
+        CREATE TABLE lines_1 PARTITION OF lines FOR VALUES IN (1)"""
+    queries = [
+        """SELECT table_name::text, constraint_name::text, column_name::text,
+        position_in_unique_constraint FROM information_schema.key_column_usage
+        WHERE table_name LIKE 'lines%' ORDER BY 1""",
+        """SELECT conrelid::regclass::text, pg_get_constraintdef(oid), conislocal, coninhcount,
+        (SELECT conrelid::regclass::text FROM pg_constraint WHERE oid = c.conparentid)
+        FROM pg_constraint c WHERE confrelid = 'accounts'::regclass ORDER BY 1""",
+    ]
+    database.execute(schema)
+    reference.execute(schema)
+    for query in queries:
+        rows = database.execute(query).fetchall()
+        assert len(rows) == 2
+        assert rows == reference.execute(query).fetchall()

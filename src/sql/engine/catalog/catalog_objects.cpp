@@ -312,7 +312,7 @@ const std::map<Oid, CatalogConstraint>& CatalogObjects::get_constraints() const 
                 ? relations.at({name.schema, constraint.name}).oid
                 : choose_oid(fmt::format("constraint {} {}", table.oid, constraint.name),
                              is_unused);
-        constraints_[oid] = {std::move(constraint), &table, table.definition.get()};
+        constraints_[oid] = {std::move(constraint), &table, table.definition.get(), oid};
       }
     }
   });
@@ -322,8 +322,7 @@ const std::map<Oid, CatalogConstraint>& CatalogObjects::get_constraints() const 
 void CatalogObjects::collect_inherited_constraints() const {
   std::map<Oid, std::vector<const CatalogConstraint*>> constraints_by_table;
   for (const CatalogConstraint& constraint : get_constraints() | std::views::values) {
-    if (constraint.type == ConstraintType::kCheck || constraint.type == ConstraintType::kNotNull)
-      constraints_by_table[constraint.table->oid].push_back(&constraint);
+    if (!constraint.is_key()) constraints_by_table[constraint.table->oid].push_back(&constraint);
   }
   // An earlier call may have thrown.
   inherited_constraints_.clear();

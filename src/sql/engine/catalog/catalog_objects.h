@@ -73,9 +73,10 @@ struct DomainCheck {
 struct CatalogConstraint : TableConstraint {
   const CatalogRelation* table = nullptr;
   const TableDefinition* definition = nullptr;
+  Oid oid = 0;
 };
 
-/// The CHECK and NOT NULL constraints that each partition of one table repeats.
+/// The CHECK, NOT NULL and foreign key constraints that each partition of one table repeats.
 struct InheritedConstraints {
   Oid get_oid(std::size_t partition_index, std::size_t index) const {
     return static_cast<Oid>(first_oid + partition_index * constraints.size() + index);

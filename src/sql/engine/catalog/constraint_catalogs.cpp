@@ -38,8 +38,10 @@ Value format_column_numbers(const TableDefinition& table, const std::vector<Colu
 }
 
 void add_foreign_key_row(const CatalogObjects& objects, Oid oid,
-                         const CatalogConstraint& constraint, ViewRows& rows) {
+                         const CatalogConstraint& constraint, const PartitionRelation* partition,
+                         ViewRows& rows) {
   const ForeignKeyDefinition& key = *find_foreign_key(constraint);
+  const bool is_inherited = partition != nullptr;
   const CatalogRelation& referenced = *objects.relations_by_id.at(key.referenced_table);
   rows.add_row(
       {{"oid", oid},
@@ -50,7 +52,10 @@ void add_foreign_key_row(const CatalogObjects& objects, Oid oid,
        {"condeferred", key.is_initially_deferred},
        {"conenforced", key.is_enforced},
        {"convalidated", key.is_validated},
-       {"conrelid", constraint.table->oid},
+       {"conrelid", is_inherited ? partition->get_table_oid() : constraint.table->oid},
+       {"conparentid", is_inherited ? constraint.oid : 0},
+       {"conislocal", !is_inherited},
+       {"coninhcount", is_inherited},
        {"conindid", get_referenced_index(objects, key)},
        {"confrelid", referenced.oid},
        {"confupdtype", std::string(1, std::to_underlying(key.update_action))},
@@ -67,6 +72,8 @@ std::string format_type_code(const CatalogConstraint& constraint) {
 /// Unless `partition` is null, the row is that of its copy of `constraint`.
 void add_constraint_row(const CatalogObjects& objects, Oid oid, const CatalogConstraint& constraint,
                         const PartitionRelation* partition, ViewRows& rows) {
+  if (constraint.type == kForeignKey)
+    return add_foreign_key_row(objects, oid, constraint, partition, rows);
   const TableDefinition& table = *constraint.definition;
   const CheckDefinition* check = find_check(constraint);
   const bool is_inherited = partition != nullptr;
@@ -98,27 +105,23 @@ void add_constraint_rows(const ExecutionState& state, ViewRows& rows) {
                   {"connoinherit", false},
                   {"conbin", fmt::format("({})", format_domain_check(constraint))}});
   }
-  for (const auto& [oid, constraint] : state.objects->get_constraints()) {
-    if (constraint.type == kForeignKey) {
-      add_foreign_key_row(*state.objects, oid, constraint, rows);
-    } else {
-      add_constraint_row(*state.objects, oid, constraint, nullptr, rows);
-    }
-  }
+  for (const auto& [oid, constraint] : state.objects->get_constraints())
+    add_constraint_row(*state.objects, oid, constraint, nullptr, rows);
 }
 
 void add_partition_constraint_rows(const ExecutionState& state, const PartitionRelation& relation,
                                    ViewRows& rows) {
-  if (!rows.admits("conrelid", relation.get_table_oid()) || !rows.admits("confrelid", 0) ||
-      !rows.admits("contypid", 0))
-    return;
+  if (!rows.admits("conrelid", relation.get_table_oid()) || !rows.admits("contypid", 0)) return;
   const auto add_if_admitted = [&](Oid oid, const CatalogConstraint& constraint) {
-    if (rows.admits("oid", oid) && rows.admits("contype", format_type_code(constraint)))
+    if (rows.admits("oid", oid) &&
+        (constraint.type == kForeignKey || rows.admits("confrelid", 0)) &&
+        rows.admits("contype", format_type_code(constraint)))
       add_constraint_row(*state.objects, oid, constraint, &relation, rows);
   };
   if (const CatalogRelation& source = relation.get_source(); source.is_constraint)
     add_if_admitted(relation.get_oid(), state.objects->get_constraints().at(source.oid));
-  if (!relation.is_table() || (!rows.admits("contype", "c") && !rows.admits("contype", "n")))
+  if (!relation.is_table() || (!rows.admits("contype", "c") && !rows.admits("contype", "n") &&
+                               !rows.admits("contype", "f")))
     return;
   const InheritedConstraints& inherited =
       state.objects->get_inherited_constraints(*relation.parent);
