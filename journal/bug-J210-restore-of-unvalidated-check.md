@@ -4,7 +4,12 @@ Found by a model-run test. `ATTACH` fails with 0A000, and nothing is lost.
 
 **Cause.** PostgreSQL gives the newer partition a validated copy of the check. pg_dump writes that copy inside the partition's `CREATE TABLE`, and the parent's check only after the rows.
 
-**Open.** At `ATTACH`, that copy looks like a constraint of one partition, which a table here cannot store. Discarding it would silently lose the real ones, and
-adding it to the parent would refuse the old rows that follow. A fix needs constraints for single partitions, so none was built.
+**Fix.** At `ATTACH`, that copy looks like a constraint of one partition. Discarding it would lose the real ones, and adding it to the parent would refuse the old rows.
+In a restore, the parent therefore takes it as `CASE WHEN bounds THEN false ELSE true END OR (condition)`, with a warning, and each further partition adds a branch.
+The dump's later `ADD CONSTRAINT` with the same name and condition replaces it. A real constraint of single partitions stays in that form, so it is
+enforced too. Nothing new is stored.
 
-**Test.** `tests/cluster/test_dumped_defaults.py::test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check` (expected failure)
+**Cost.** The limit of 64 KiB for an expression allows a few hundred such partitions with ranges of timestamps; a further one fails with 54000.
+The constraint outlasts its partitions.
+
+**Test.** `tests/cluster/test_dumped_defaults.py::test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check`

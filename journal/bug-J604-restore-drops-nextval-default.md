@@ -4,7 +4,6 @@ Found by a model-run test. The sequence belonged to another column, or to a tabl
 
 **Cause.** The fix of [J209](bug-J209-restore-drops-partition-default.md) took each plain call for a `serial` default.
 
-**Fix.** Only the `serial` default of the table itself, or of the parent's same column, is replaced with a notice. Any other gives the warning, and
-belongs to what J209 leaves open.
+**Fix.** The partition keeps such a default, by the rule of J209. An earlier attempt only added a warning.
 
-**Test.** `tests/cluster/test_dumped_defaults.py::test_restore_reports_a_replaced_default`
+**Test.** `tests/cluster/test_dumped_defaults.py::test_restore_keeps_the_default_of_one_partition`

@@ -32,7 +32,7 @@ struct SizeCounter {
   void add(const ColumnDefinition& column) {
     add_all(column.name, column.default_expression, column.not_null_name, column.comment,
             column.generation_expression, column.generation_columns, column.type.enum_type,
-            column.domain);
+            column.domain, column.default_partitions);
     if (const auto* bytes = std::get_if<std::string>(&column.initial_value)) add(*bytes);
   }
   void add(const KeyComments& comments) { add_all(comments.index, comments.constraint); }

@@ -55,6 +55,7 @@ void encode_column(const ColumnDefinition& column, proto::ColumnDefinition& mess
   message.set_generation_expression(column.generation_expression);
   encode_column_ids(column.generation_columns, *message.mutable_generation_column_ids());
   message.set_rewrite_id(column.rewrite_id);
+  for (const std::string& name : column.default_partitions) message.add_default_partitions(name);
   if (!is_null(column.initial_value)) {
     encode_value(column.initial_value, *message.mutable_initial_value());
   }
@@ -84,19 +85,21 @@ Result<ColumnDefinition> decode_column(const proto::ColumnDefinition& message,
                       "column \"{}\" has an invalid type, identity or initial value: type_oid={}",
                       message.name(), message.type_oid());
   }
-  return ColumnDefinition{ColumnId{message.id()},
-                          message.name(),
-                          type,
-                          message.is_nullable(),
-                          message.default_expression(),
-                          std::move(initial_value),
-                          static_cast<IdentityKind>(message.identity()),
-                          message.not_null_name(),
-                          message.comment(),
-                          domain,
-                          message.generation_expression(),
-                          {},
-                          message.rewrite_id()};
+  return ColumnDefinition{
+      ColumnId{message.id()},
+      message.name(),
+      type,
+      message.is_nullable(),
+      message.default_expression(),
+      std::move(initial_value),
+      static_cast<IdentityKind>(message.identity()),
+      message.not_null_name(),
+      message.comment(),
+      domain,
+      message.generation_expression(),
+      {},
+      message.rewrite_id(),
+      {message.default_partitions().begin(), message.default_partitions().end()}};
 }
 
 void encode_check(const CheckDefinition& check, proto::CheckDefinition& message) {
@@ -266,6 +269,18 @@ Result<ViewDefinition> decode_view(const proto::ViewDefinition& message) {
 }
 
 }  // namespace
+
+std::string_view ColumnDefinition::get_default(std::string_view partition_name) const {
+  if (default_partitions.empty() || std::ranges::contains(default_partitions, partition_name))
+    return default_expression;
+  return domain != nullptr ? std::string_view(domain->base->default_expression) : "";
+}
+
+void ColumnDefinition::select_default(std::string_view partition_name) {
+  if (default_partitions.empty()) return;
+  default_expression = std::string(get_default(partition_name));
+  default_partitions.clear();
+}
 
 std::optional<std::size_t> TableDefinition::find_column_index(std::string_view name) const {
   const auto column = std::ranges::find(columns, name, &ColumnDefinition::name);

@@ -60,8 +60,15 @@ struct ColumnDefinition {
   /// Random, and replaced by each statement that recomputes the values, after which those of former
   /// versions can have another meaning. 0 if none has.
   std::uint64_t rewrite_id = 0;
+  /// Unless empty, `default_expression` applies only to a statement that names one of these
+  /// partition tables.
+  std::vector<std::string> default_partitions;
 
   bool is_generated() const { return !generation_expression.empty(); }
+  /// Returns the default for a statement that names `partition_name`, or else the table.
+  std::string_view get_default(std::string_view partition_name = {}) const;
+  /// Makes this a column of that partition or table alone.
+  void select_default(std::string_view partition_name = {});
 
   friend bool operator==(const ColumnDefinition&, const ColumnDefinition&) = default;
 };

@@ -356,7 +356,12 @@ void TableEditor::drop_partition(std::size_t index) {
   if (!partitions_.get_view(index).content.is_empty())
     transaction_.get_recorder().record_removal({entry_.id, partitions_[index].name});
   directory_.remove_partition(partitions_[index]);
-  definition_.listed_partition_tables.erase(partitions_[index].name);
+  const std::string name(partitions_.get_view(index).name);
+  definition_.listed_partition_tables.erase(name);
+  for (ColumnDefinition& column : definition_.columns) {
+    if (column.default_partitions == std::vector{name}) column.select_default();
+    std::erase(column.default_partitions, name);
+  }
   partitions_.remove_partition(index);
   definition_.has_default_partition = partitions_.find_default().has_value();
 }
@@ -440,6 +445,9 @@ TableVersion TableEditor::make_version() const {
 }
 
 void TableEditor::finish() {
+  for (ColumnDefinition& column : definition_.columns) {
+    if (column.default_expression.empty()) column.select_default();
+  }
   TableVersion version = make_version();
   TableId id = entry_.id;
   if (id == TableId()) {

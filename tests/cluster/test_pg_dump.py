@@ -2,11 +2,15 @@
 
 import concurrent.futures
 import itertools
+import os
+import subprocess
 
 import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
-from support.programs import run_reference_program
+from psycopg.sql import Identifier
+from support.programs import REFERENCE_BIN_DIRECTORY, run_reference_program
+from support.runbooks import read_blocks
 from support.statements import copy_out, expect_error
 
 ROLES = """
@@ -175,3 +179,19 @@ def test_lock_keeps_only_the_definitions_that_it_names(source):
                     holder.execute(sql)
             for sql in ("TABLE named", "TABLE named_view"):
                 assert holder.execute(sql).fetchall() == [(1,)]
+
+
+def test_documented_copy_of_roles_keeps_a_name_with_keywords(start_cluster, postgres):
+    source = start_cluster(replicas=0)
+    names = ["a GRANTED BY b", 'c" GRANTED BY "']
+    group, member = (Identifier(name).as_string() for name in names)
+    with source.connect() as writer:
+        writer.execute(f"CREATE ROLE {group}; CREATE ROLE {member} IN ROLE {group}")
+    command = read_blocks("migration.md", "Out of Fenceline", "sh")[0].partition("\nPGOPTIONS")[0]
+    environment = os.environ | {"FENCELINE": source.primary_dsn, "POSTGRES": postgres.dsn}
+    environment["PATH"] = f"{REFERENCE_BIN_DIRECTORY}:{environment['PATH']}"
+    subprocess.run(["bash", "-c", command], env=environment, check=True)
+    with postgres.connect() as target:
+        query = "SELECT pg_has_role(%s::name, %s::name, 'MEMBER')"
+        assert target.execute(query, names[::-1]).fetchone() == (True,)
+        target.execute(f"DROP ROLE {group}, {member}")

@@ -12,6 +12,7 @@
 #include "sql/query/lexer.h"
 #include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
+#include "sql/query/restore_session.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/table_locking.h"
 #include "transaction/row_changes.h"
@@ -79,10 +80,9 @@ Task<Status> CopyInput::start(const CopyStatement& statement, std::string_view p
       format.columns[*field_index].is_nullable = definition_->columns[index].is_nullable;
     }
   }
-  // A dump turns this parameter off. Its rows have no byte order mark, and U+FEFF is not escaped.
-  const auto& parameters = context_.settings->text_values;
-  if (const auto entry = parameters.find("check_function_bodies"); entry != parameters.end())
-    format.keeps_byte_order_mark = format.encoding == CopyEncoding::kText && entry->second == "off";
+  // The rows of a dump have no byte order mark, and U+FEFF is not escaped.
+  format.keeps_byte_order_mark =
+      format.encoding == CopyEncoding::kText && is_restore_session(*context_.settings);
   format_ = std::make_shared<const CopyFormat>(std::move(format));
   chunk_size_ = choose_chunk_size(columns);
   splitter_.emplace(*format_, chunk_size_);
@@ -109,7 +109,7 @@ Task<Status> CopyInput::check_defaults(const QualifiedName& table) const {
   std::vector<std::string_view> values;
   bool needs_check = false;
   for (const auto& [column, source] : std::views::zip(definition_->columns, sources_)) {
-    const bool has_literal = column.default_expression.find_first_of("'$") != std::string::npos;
+    const bool has_literal = column.get_default().find_first_of("'$") != std::string::npos;
     const bool is_checked = has_literal && !source.field_index;
     needs_check |= is_checked;
     values.emplace_back(
@@ -129,16 +129,16 @@ Task<Status> CopyInput::evaluate_defaults() {
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     const ColumnDefinition& column = definition_->columns[index];
     if (sources_[index].field_index) continue;
-    if (is_volatile_expression(column.default_expression)) {
+    if (is_volatile_expression(column.get_default())) {
       if (describe_type(column.type.id).size < 0) row_defaults_size_ += kExpectedVolatileSize;
-      volatile_defaults.emplace_back(column.default_expression);
+      volatile_defaults.emplace_back(column.get_default());
       continue;
     }
     sources_[index].default_value = Value();
-    if (column.default_expression.empty()) continue;
+    if (column.get_default().empty()) continue;
     CO_ASSIGN_OR_RETURN(
         sources_[index].default_value,
-        co_await planner_.evaluate_constant(column.default_expression, column.type, context_));
+        co_await planner_.evaluate_constant(column.get_default(), column.type, context_));
     if (const auto* bytes = std::get_if<std::string>(&*sources_[index].default_value))
       row_defaults_size_ += bytes->size();
   }
@@ -221,12 +221,12 @@ Task<Status> CopyInput::append_volatile_defaults(std::vector<ColumnVector>& colu
     if (sources_[index].field_index || sources_[index].default_value) continue;
     const ColumnDefinition& column = definition_->columns[index];
     ColumnVector values(column.type.get_physical_type());
-    if (const auto name = parse_nextval_call(column.default_expression);
+    if (const auto name = parse_nextval_call(column.get_default());
         name && is_integer_type(column.type.id)) {
       CO_ASSIGN_OR_RETURN(values, co_await generate_column(context_, column, *name, row_count));
     } else {
       CO_ASSIGN_OR_RETURN(values, co_await planner_.evaluate_for_rows(
-                                      column.default_expression, column.type, row_count, context_));
+                                      column.get_default(), column.type, row_count, context_));
     }
     CO_RETURN_IF_ERROR(check_batch_size(columns[index].bytes.size() + values.bytes.size()));
     if (columns[index].size() == 0) {

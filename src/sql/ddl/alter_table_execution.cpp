@@ -199,6 +199,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
     co_return make_error(ErrorCode::kSyntaxError, "column \"{}\" is a generated column",
                          action.name);
   column->default_expression = get_domain_default(*column);
+  column->default_partitions.clear();
   if (action.expression.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(std::tie(column->default_expression, std::ignore),
                       co_await evaluate_default(environment, action.expression, column->type));
@@ -307,7 +308,7 @@ std::unexpected<Error> make_only_error(const AlterAction& action, const TableEdi
 }
 
 /// Checks that `action` of ALTER TABLE ONLY has left the table with the columns of its partitions.
-/// Rows enter only through the table, so the default of a partition would never apply.
+/// A default of the table applies to all partitions, so it must not replace another one of theirs.
 Status check_partition_columns(const AlterAction& action, const TableEditor& editor,
                                const TableDefinition& partition) {
   const auto is_same = [](const ColumnDefinition& left, const ColumnDefinition& right) {
@@ -315,8 +316,16 @@ Status check_partition_columns(const AlterAction& action, const TableEditor& edi
            left.is_nullable == right.is_nullable;
   };
   const TableDefinition& table = editor.get_definition();
+  if (const auto* change = std::get_if<SetColumnDefault>(&action);
+      change && !change->expression.empty()) {
+    const std::size_t index = table.find_column_index(change->name).value();
+    const ColumnDefinition& former = partition.columns[index];
+    if (!former.default_partitions.empty() &&
+        former.default_expression != table.columns[index].default_expression)
+      return make_partition_default_error(former.name);
+  }
   if (std::ranges::equal(table.columns, partition.columns, is_same) &&
-      table.checks == partition.checks)
+      (table.checks == partition.checks || holds_any<AttachPartition>(action)))
     return {};
   return make_only_error(action, editor);
 }
@@ -421,11 +430,7 @@ Task<Status> execute(Environment& environment, const AlterTable& statement) {
   CO_ASSIGN_OR_RETURN(const auto parent,
                       co_await lock_parent_table(environment.context, statement.name, kOwnership));
   if (parent) {
-    for (const AlterAction& action : statement.actions) {
-      CO_RETURN_IF_ERROR(co_await environment.begin_step());
-      CO_RETURN_IF_ERROR(co_await check_repeated_action(environment, *parent, action));
-    }
-    co_return Status();
+    co_return co_await alter_partition_table(environment, *parent, statement);
   }
   const bool applies_to_sequence =
       std::ranges::all_of(statement.actions, [](const AlterAction& action) {

@@ -1,3 +1,4 @@
+#include "sql/ddl/bounded_checks.h"
 #include "sql/ddl/expression_locks.h"
 #include "sql/dialect/check_constraints.h"
 #include "sql/query/table_constraints.h"
@@ -83,6 +84,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const C
                                                      editor.get_definition(), action.expression));
     check.name = action.name.empty() ? choose_check_name(editor, check) : action.name;
     check.is_validated = !action.is_not_valid;
+    drop_bounded_check(environment, editor, check);
     CO_RETURN_IF_ERROR(add_check(editor, check));
     if (action.is_not_valid) co_return Status();
     co_return co_await validate_rows(environment, editor, check);

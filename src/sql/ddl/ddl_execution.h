@@ -142,8 +142,9 @@ Task<Result<std::optional<TableState>>> lock_parent_table(StatementContext& cont
 Task<Status> list_partition_tables(Environment& environment, TableEditor& editor);
 /// A partition has the definition of its `parent`, so a statement on it may only repeat a part of
 /// that, as those of pg_dump do. Errors: kFeatureNotSupported.
-Task<Status> check_repeated_action(Environment& environment, const TableState& parent,
-                                   const AlterAction& action);
+Task<Status> alter_partition_table(Environment& environment, const TableState& parent,
+                                   const AlterTable& statement);
+std::unexpected<Error> make_partition_default_error(std::string_view column_name);
 [[nodiscard]] Status check_repeated_index(const TableState& parent,
                                           const std::vector<std::string>& columns, bool is_unique);
 std::unexpected<Error> make_partition_change_error(std::string_view parent_name);

@@ -1,3 +1,4 @@
+#include "sql/ddl/bounded_checks.h"
 #include "sql/ddl/foreign_key_dependencies.h"
 #include "sql/ddl/sequence_ownership.h"
 #include "sql/ddl/staged_identities.h"
@@ -32,33 +33,41 @@ bool has_index(const TableDefinition& table, const std::vector<std::string>& col
   });
 }
 
-/// Refuses the constraints that `table` would lose as a partition of `parent`. The bounds replace
-/// a CHECK of only the partition column.
-Status check_lost_constraints(Environment& environment, const TableDefinition& parent,
-                              const TableDefinition& table) {
+/// Refuses the constraints that `table` would lose as the partition `partition_index` of
+/// `parent_editor`. The bounds replace a CHECK of only the partition column.
+Task<Status> check_lost_constraints(Environment& environment, TableEditor& parent_editor,
+                                    std::size_t partition_index, const TableDefinition& table) {
+  const TableDefinition& parent = parent_editor.get_definition();
   const auto refuse = [](std::string_view name) {
     return make_error(
         ErrorCode::kFeatureNotSupported,
         "a partition cannot have the constraint {}, which its table lacks; drop it first", name);
   };
+  std::vector<CheckDefinition> own_checks;
   for (const CheckDefinition& check : table.checks) {
     if (std::ranges::contains(parent.checks, format_check(table, check),
                               std::bind_front(format_check, std::cref(parent))))
       continue;
-    if (table.get_column_names(check.columns) != parent.get_column_names({parent.partition_column}))
-      return refuse(check.name);
+    if (table.get_column_names(check.columns) !=
+        parent.get_column_names({parent.partition_column})) {
+      own_checks.push_back(check);
+      continue;
+    }
     environment.notices.push_back(
         {.severity = NoticeSeverity::kWarning,
          .message = fmt::format("the partition bounds replace constraint \"{}\"", check.name)});
   }
+  CO_RETURN_IF_ERROR(
+      co_await add_bounded_checks(environment, parent_editor, partition_index, table, own_checks));
+  if (!own_checks.empty()) co_return refuse(own_checks.front().name);
   for (const IndexDefinition& index : table.indexes) {
     if (index.is_unique() && !has_index(parent, table.get_column_names(index.columns), true))
-      return refuse(index.name);
+      co_return refuse(index.name);
   }
   for (const ForeignKeyDefinition& key : table.foreign_keys) {
-    if (!proves_foreign_key(parent, table, key)) return refuse(key.name);
+    if (!proves_foreign_key(parent, table, key)) co_return refuse(key.name);
   }
-  return {};
+  co_return Status();
 }
 
 /// Returns whether the defaults of two columns of one type always have the same value.
@@ -90,46 +99,67 @@ Task<Result<bool>> has_same_columns(const StatementContext& context, TableId own
                                         &ColumnDefinition::name, &ColumnDefinition::name);
 }
 
-/// Refuses the defaults that `table` would lose as a partition of `parent`, which has its columns.
-Task<Status> check_lost_defaults(Environment& environment, const TableEditor& parent_editor,
-                                 const TableEditor& table) {
-  const TableDefinition& parent = parent_editor.get_definition();
+/// Whether a dump can give `parent` the default `expression` only after ATTACH, because that table
+/// or a partition owns one of its sequences.
+Task<Result<bool>> is_postponed_default(const StatementContext& context,
+                                        const TableDefinition& parent,
+                                        std::string_view expression) {
+  for (const std::string& name : list_sequence_names(expression)) {
+    CO_ASSIGN_OR_RETURN(const AccessedSequence sequence, co_await resolve_sequence(context, name));
+    const TableId owner = sequence.definition.owning_table;
+    if (owner == TableId()) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_related, co_await has_same_columns(context, owner, parent));
+    if (is_related) co_return true;
+  }
+  co_return false;
+}
+
+Task<Result<bool>> is_serial_column(const StatementContext& context, TableId table,
+                                    const ColumnDefinition& column) {
+  const auto name = parse_nextval_call(column.default_expression);
+  if (!name) co_return false;
+  CO_ASSIGN_OR_RETURN(const AccessedSequence sequence, co_await resolve_sequence(context, *name));
+  co_return sequence.definition.owning_table == table;
+}
+
+/// Gives the partition `name` the `default_expression` of `column`.
+void share_default(ColumnDefinition& column, const std::string& name) {
+  if (column.get_default(name) != column.default_expression)
+    column.default_partitions.push_back(name);
+}
+
+/// Keeps or refuses the defaults of `table`, which becomes a partition of `parent` and has its
+/// columns.
+Task<Status> keep_defaults(Environment& environment, TableEditor& parent,
+                           const TableEditor& table) {
+  const StatementContext& context = environment.context;
+  const std::string& name = table.get_name().name;
   for (const auto& [column, parent_column] :
-       std::views::zip(table.get_definition().columns, parent.columns)) {
+       std::views::zip(table.get_definition().columns, parent.edit_definition().columns)) {
     if (column.default_expression == get_domain_default(column)) continue;
-    CO_ASSIGN_OR_RETURN(const bool is_same,
-                        co_await have_same_default(environment, parent, column, parent_column));
-    if (is_same) continue;
-    bool uses_owned_sequence = false;
-    bool is_serial = false;
-    bool is_parent_serial = false;
-    for (const std::string& name : list_sequence_names(column.default_expression)) {
-      CO_ASSIGN_OR_RETURN(const AccessedSequence sequence,
-                          co_await resolve_sequence(environment.context, name));
-      const TableId owner = sequence.definition.owning_table;
-      CO_ASSIGN_OR_RETURN(const bool is_related,
-                          co_await has_same_columns(environment.context, owner, parent));
-      uses_owned_sequence |= owner != TableId() && is_related;
-      if (column.default_expression != make_nextval_call(name)) continue;
-      is_serial = owner == table.get_id();
-      is_parent_serial =
-          owner == parent_editor.get_id() && sequence.definition.owning_column == parent_column.id;
+    CO_ASSIGN_OR_RETURN(
+        const bool is_same,
+        co_await have_same_default(environment, parent.get_definition(), column, parent_column));
+    if (is_same) {
+      share_default(parent_column, name);
+      continue;
     }
-    // If the parent or a partition owns the sequence, pg_dump gives the parent its default only
-    // after ATTACH.
-    const bool may_follow = uses_owned_sequence &&
-                            parent_column.default_expression == get_domain_default(parent_column);
-    if (!is_serial && !may_follow) {
-      co_return make_error(ErrorCode::kFeatureNotSupported,
-                           "a partition cannot have another default for column \"{}\" than its "
-                           "table; drop the default first",
-                           column.name);
+    CO_ASSIGN_OR_RETURN(const bool is_serial,
+                        co_await is_serial_column(context, table.get_id(), column));
+    if (is_serial) {
+      environment.notices.push_back(
+          {.message = fmt::format("column \"{}\" of the partition no longer has the default {}",
+                                  column.name, column.default_expression)});
+      continue;
     }
-    environment.notices.push_back(
-        {.severity =
-             is_serial || is_parent_serial ? NoticeSeverity::kNotice : NoticeSeverity::kWarning,
-         .message = fmt::format("column \"{}\" of the partition no longer has the default {}",
-                                column.name, column.default_expression)});
+    CO_ASSIGN_OR_RETURN(
+        const bool is_postponed,
+        co_await is_postponed_default(context, parent.get_definition(), column.default_expression));
+    if (!is_postponed || parent_column.default_expression != get_domain_default(parent_column))
+      co_return make_partition_default_error(column.name);
+    // `table` is locked and names these objects, so they need no further lock.
+    parent_column.default_expression = column.default_expression;
+    parent_column.default_partitions = {name};
   }
   co_return Status();
 }
@@ -145,6 +175,7 @@ Task<Result<TableState>> create_detached_table(Environment& environment,
   table.checks = parent.checks;
   table.foreign_keys = parent.foreign_keys;
   for (ColumnDefinition& column : table.columns) {
+    column.select_default(name.name);
     if (std::exchange(column.identity, IdentityKind::kNone) != IdentityKind::kNone)
       column.default_expression.clear();
   }
@@ -154,7 +185,40 @@ Task<Result<TableState>> create_detached_table(Environment& environment,
   co_return std::move(state).value();
 }
 
+Task<Status> apply_repeated_action(Environment& environment, const TableState& parent,
+                                   TableEditor& editor, const std::string& partition_name,
+                                   const AlterAction& action) {
+  const TableDefinition& table = *parent.version->definition;
+  if (const auto* key = std::get_if<Constraint>(&action)) {
+    if (key->kind == Constraint::Kind::kUnique)
+      co_return check_repeated_index(parent, key->columns, true);
+    if (key->kind == Constraint::Kind::kPrimaryKey &&
+        key->columns == table.get_column_names(table.primary_key))
+      co_return Status();
+  } else if (const auto* owner = std::get_if<SetOwner>(&action)) {
+    CO_ASSIGN_OR_RETURN(const UserId user, co_await lock_referenced_user(environment, owner->user));
+    if (user == table.owner) co_return Status();
+  } else if (const auto* change = std::get_if<SetColumnDefault>(&action);
+             change && !change->expression.empty()) {
+    CO_ASSIGN_OR_RETURN(ColumnDefinition* const column, editor.find_column(change->name));
+    CO_ASSIGN_OR_RETURN(const auto stored,
+                        co_await evaluate_default(environment, change->expression, column->type));
+    if (stored.first == column->default_expression) {
+      share_default(*column, partition_name);
+      co_return Status();
+    }
+  }
+  co_return make_partition_change_error(parent.entry.name.name);
+}
+
 }  // namespace
+
+std::unexpected<Error> make_partition_default_error(std::string_view column_name) {
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "a partition cannot have another default for column \"{}\" than its table; "
+                    "drop the default first",
+                    column_name);
+}
 
 std::unexpected<Error> make_partition_change_error(std::string_view parent_name) {
   return make_error(ErrorCode::kFeatureNotSupported,
@@ -220,13 +284,14 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   CO_RETURN_IF_ERROR(
       co_await add_partition_table(environment, editor, table.get_name(), action.partition));
   const TableDefinition& parent = editor.get_definition();
-  CO_RETURN_IF_ERROR(check_lost_constraints(environment, parent, table.get_definition()));
+  CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(action.table.name));
+  CO_RETURN_IF_ERROR(
+      co_await check_lost_constraints(environment, editor, index, table.get_definition()));
   if (!parent.primary_key.empty() && table.get_definition().primary_key.empty())
     CO_RETURN_IF_ERROR(
         co_await table.set_primary_key("", parent.get_column_names(parent.primary_key)));
-  CO_ASSIGN_OR_RETURN(const std::size_t index, editor.find_partition(action.table.name));
   CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, table));
-  CO_RETURN_IF_ERROR(co_await check_lost_defaults(environment, editor, table));
+  CO_RETURN_IF_ERROR(co_await keep_defaults(environment, editor, table));
   CO_RETURN_IF_ERROR(co_await move_owned_sequences(environment, table, editor));
   table.finish();
   const std::set<TableId> dropped{table.get_id()};
@@ -272,27 +337,16 @@ Status check_repeated_index(const TableState& parent, const std::vector<std::str
   return make_partition_change_error(parent.entry.name.name);
 }
 
-Task<Status> check_repeated_action(Environment& environment, const TableState& parent,
-                                   const AlterAction& action) {
-  const TableDefinition& table = *parent.version->definition;
-  if (const auto* key = std::get_if<Constraint>(&action)) {
-    if (key->kind == Constraint::Kind::kUnique)
-      co_return check_repeated_index(parent, key->columns, true);
-    if (key->kind == Constraint::Kind::kPrimaryKey &&
-        key->columns == table.get_column_names(table.primary_key))
-      co_return Status();
-  } else if (const auto* owner = std::get_if<SetOwner>(&action)) {
-    CO_ASSIGN_OR_RETURN(const UserId user, co_await lock_referenced_user(environment, owner->user));
-    if (user == table.owner) co_return Status();
-  } else if (const auto* change = std::get_if<SetColumnDefault>(&action);
-             change && !change->expression.empty()) {
-    TableEditor editor = environment.make_editor(parent);
-    CO_ASSIGN_OR_RETURN(const ColumnDefinition* column, editor.find_column(change->name));
-    CO_ASSIGN_OR_RETURN(const auto stored,
-                        co_await evaluate_default(environment, change->expression, column->type));
-    if (stored.first == column->default_expression) co_return Status();
+Task<Status> alter_partition_table(Environment& environment, const TableState& parent,
+                                   const AlterTable& statement) {
+  TableEditor editor = environment.make_editor(parent);
+  for (const AlterAction& action : statement.actions) {
+    CO_RETURN_IF_ERROR(co_await environment.begin_step());
+    CO_RETURN_IF_ERROR(
+        co_await apply_repeated_action(environment, parent, editor, statement.name.name, action));
   }
-  co_return make_partition_change_error(parent.entry.name.name);
+  if (editor.get_definition() != *parent.version->definition) editor.finish();
+  co_return Status();
 }
 
 }  // namespace fenceline::ddl

@@ -101,6 +101,7 @@ Task<Status> add_element(Environment& environment, TableEditor& editor, TableAdd
   const TableDefinition& source = *definition;
   for (ColumnDefinition column : source.columns) {
     column.initial_value = Null();
+    column.select_default(like.source.name);
     const bool is_identity = column.identity != IdentityKind::kNone;
     if (is_identity && like.includes_identity) {
       CO_ASSIGN_OR_RETURN(IdentitySpecification identity, co_await copy_identity(context, column));

@@ -117,7 +117,7 @@ class RelationResolver {
     relation.table = {std::move(table_name), entry->id, definition, get_required_privilege(use)};
     relation.columns.reserve(definition->columns.size());
     for (const ColumnDefinition& column : definition->columns) {
-      relation.columns.push_back({column.name, column.type, column.default_expression,
+      relation.columns.push_back({column.name, column.type, column.get_default(),
                                   std::ranges::contains(definition->primary_key, column.id)});
     }
     return relation;

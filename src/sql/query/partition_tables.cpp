@@ -18,6 +18,7 @@ std::string format_bound(std::string_view key, const DataType& type, const Forma
 std::shared_ptr<const TableDefinition> define_selection(TableDefinition definition,
                                                         std::string name, std::string condition) {
   definition.partition_method = PartitionMethod::kNone;
+  for (ColumnDefinition& column : definition.columns) column.select_default(name);
   definition.checks.insert(definition.checks.begin(),
                            {std::move(name), std::move(condition), {definition.partition_column}});
   return std::make_shared<const TableDefinition>(std::move(definition));

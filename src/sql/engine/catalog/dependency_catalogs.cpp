@@ -74,7 +74,7 @@ void add_default_dependencies(const CatalogObjects& objects, const CatalogRelati
     const ObjectAddress address{kDefaultCatalogOid,
                                 table.first_default_oid + static_cast<Oid>(index)};
     if (column.identity == IdentityKind::kNone)
-      add_sequence_dependencies(objects, address, column.default_expression, rows);
+      add_sequence_dependencies(objects, address, column.get_default(table.name.name), rows);
   }
 }
 

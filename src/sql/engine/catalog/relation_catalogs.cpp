@@ -101,12 +101,14 @@ void set_tuple_counts(const ExecutionState& state, const SystemView& view, RowBa
   rows.columns[column - view.columns.begin()] = std::move(counts);
 }
 
-bool has_visible_default(const ColumnDefinition& column) {
-  return column.is_generated() || (column.default_expression != get_domain_default(column) &&
-                                   column.identity == IdentityKind::kNone);
+bool has_visible_default(const ColumnDefinition& column, std::string_view partition_name) {
+  return column.is_generated() ||
+         (column.get_default(partition_name) != get_domain_default(column) &&
+          column.identity == IdentityKind::kNone);
 }
 
-void add_column_rows(Oid oid, std::span<const ColumnDefinition> columns, ViewRows& rows) {
+void add_column_rows(Oid oid, std::span<const ColumnDefinition> columns,
+                     std::string_view partition_name, ViewRows& rows) {
   constexpr std::array kIdentityCodes{"", "a", "d"};
   for (const auto& [index, column] : std::views::enumerate(columns)) {
     if (!rows.admits("attname", column.name)) continue;
@@ -120,7 +122,7 @@ void add_column_rows(Oid oid, std::span<const ColumnDefinition> columns, ViewRow
                   {"attndims", type.is_array},
                   {"attstorage", get_storage_code(type)},
                   {"attnotnull", !column.is_nullable},
-                  {"atthasdef", has_visible_default(column)},
+                  {"atthasdef", has_visible_default(column, partition_name)},
                   {"attidentity", kIdentityCodes[std::to_underlying(column.identity)]},
                   {"attgenerated", column.is_generated() ? "s" : ""},
                   {"attcollation", get_collation_oid(type)}});
@@ -129,20 +131,21 @@ void add_column_rows(Oid oid, std::span<const ColumnDefinition> columns, ViewRow
 
 void add_attribute_rows(const ExecutionState& state, ViewRows& rows) {
   for (const CatalogRelation& relation : list_relations(state))
-    add_column_rows(relation.oid, relation.columns, rows);
+    add_column_rows(relation.oid, relation.columns, "", rows);
 }
 
 void add_partition_attribute_rows(const ExecutionState&, const PartitionRelation& relation,
                                   ViewRows& rows) {
   if (rows.admits("attrelid", relation.get_oid()))
-    add_column_rows(relation.get_oid(), relation.get_source().columns, rows);
+    add_column_rows(relation.get_oid(), relation.get_source().columns,
+                    relation.is_table() ? relation.get_name() : "", rows);
 }
 
 /// `relation` is `source`, or one of its partitions.
 void add_column_default_rows(const CatalogRelation& relation, const CatalogRelation& source,
                              ViewRows& rows) {
   for (const auto& [index, column] : std::views::enumerate(relation.columns)) {
-    if (!has_visible_default(column)) continue;
+    if (!has_visible_default(column, relation.name.name)) continue;
     rows.add_row(
         {{"oid", relation.first_default_oid + index},
          {"adrelid", relation.oid},
