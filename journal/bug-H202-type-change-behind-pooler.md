@@ -5,5 +5,14 @@ that prepares and describes the statement again. No value is wrong.
 
 **Cause.** The pooler never repeats the Parse, and a named statement keeps the types that its client knows ([T102](bug-T102-jdbc-retry-declares-old-type.md)).
 
-**Open.** A Describe could replace those types. But the pooler's other clients share the statement and still encode the former ones, so a refusal would
-become a wrong value wherever both types have the same size. This was only reasoned, and no fix was built.
+**Fix.** A Describe of an outdated named statement returns the current types. The pooler's other clients still encode the former ones, so Bind accepts a binary value only
+if its size excludes every other type that this process has described for that parameter since. An old client gets one 0A000, describes again, and continues.
+This covers `integer` to `bigint` or `numeric`, `date` to `timestamp`, and `varchar` to `text`.
+
+**Rejected.** Ending the server connection would let the other clients' values be misread on the next one. Converting from the former type, as PostgreSQL does, truncates a `timestamp` to a `date`.
+
+**Cost.** Describe of a named statement with inferred parameters now checks its plan. The process keeps up to 8 MiB of such types.
+
+**Open.** If a former type has values of the same size, as `bigint` and `float8` do, the bytes do not show which one a client used. The error stays, since accepting them would store wrong values.
+
+**Test.** `tests/cluster/test_migrated_types.py::test_statement_that_is_described_again_accepts_the_described_type`. It sends a pooler's messages; the fix was not run behind PgBouncer.

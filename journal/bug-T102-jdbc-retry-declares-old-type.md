@@ -33,6 +33,6 @@ where PostgreSQL would go on with the old type.
 
 **Undetectable, as in PostgreSQL.** A type that the client learned on another connection, as behind a pooler in transaction mode,
 looks like a choice of the program. So does one that it declares for another text, one whose description was unused while 1 MiB of others followed, and the
-type of a binary COPY that is repeated unchanged after its 40001.
+type of a binary COPY that is repeated unchanged after its 40001, unless it came from a Describe ([Z401](bug-Z401-cached-copy-types.md)).
 
 **T131 stays.** asyncpg discards a named statement only after 0A000, so a 40001 would merely precede that error.

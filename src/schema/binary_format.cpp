@@ -175,6 +175,12 @@ Result<Value> parse_array(const DataType& type, std::string_view bytes) {
 
 }  // namespace
 
+std::uint32_t get_binary_format_oid(const DataType& type) {
+  const bool is_string =
+      !type.is_array && std::ranges::contains(std::array{kVarchar, kBpchar, kName, kEnum}, type.id);
+  return is_string ? std::to_underlying(kText) : get_type_oid(type);
+}
+
 ValueWriter find_binary_writer(const DataType& type) {
   switch (type.is_array ? kText : type.id) {
     case kBoolean:

@@ -11,6 +11,9 @@
 /// PostgreSQL's binary format of each type, without the length prefix.
 namespace fenceline {
 
+/// Returns the OID of `type`, or that of text for each type whose binary format is its text.
+std::uint32_t get_binary_format_oid(const DataType& type);
+
 /// Returns the writer that `append_binary` uses for `type`, or null if it uses none.
 ValueWriter find_binary_writer(const DataType& type);
 

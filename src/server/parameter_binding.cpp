@@ -5,6 +5,7 @@
 
 #include "common/allocation_guard.h"
 #include "schema/binary_format.h"
+#include "server/redescribed_types.h"
 
 namespace fenceline {
 namespace {
@@ -52,7 +53,7 @@ Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_with_current_type
 }
 
 Status check_binary_parameters(const pgwire::BindMessage& message,
-                               std::span<const DataType> declared_types,
+                               const PreparedStatement& statement,
                                std::span<const DataType> client_types,
                                std::span<const DataType> current_types) {
   for (std::size_t index = 0; index < message.parameters.size(); ++index) {
@@ -64,10 +65,13 @@ Status check_binary_parameters(const pgwire::BindMessage& message,
     const std::string cause = fmt::format(
         "a change of a table has changed the type of binary parameter ${} from {} to {}", index + 1,
         client_types[index], current_types[index]);
-    if (is_declared(declared_types, index))
+    if (is_declared(statement.declared_types, index))
       return make_error(ErrorCode::kAdminShutdown, "{}; reconnect and retry", cause);
     if (message.statement_name.empty())
       return make_error(ErrorCode::kSerializationFailure, "{}; retry the transaction", cause);
+    if (has_redescribed_type(statement, index, current_types[index],
+                             message.parameters[index]->size()))
+      continue;
     return std::unexpected(Error{ErrorCode::kFeatureNotSupported,
                                  std::string(kChangedResultTypeMessage),
                                  cause + "; prepare the statement again"});

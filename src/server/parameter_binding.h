@@ -27,12 +27,12 @@ Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_with_current_type
     Session& session, const PreparedStatement& statement, const StatementDescription* description);
 
 /// Checks that each binary value of `message`, which the client has encoded in `client_types`, has
-/// its type in `current_types`. `declared_types` are those of the client's statement.
+/// its type in `current_types`. `statement` is the one that the client has parsed.
 /// Errors: kSerializationFailure for an unnamed statement; kFeatureNotSupported for a named one,
 /// since only that makes a driver discard it; kAdminShutdown for a declared type, which a driver
 /// can repeat for as long as its connection lasts.
 [[nodiscard]] Status check_binary_parameters(const pgwire::BindMessage& message,
-                                             std::span<const DataType> declared_types,
+                                             const PreparedStatement& statement,
                                              std::span<const DataType> client_types,
                                              std::span<const DataType> current_types);
 

@@ -15,6 +15,7 @@
 #include "pgwire/sqlstate.h"
 #include "schema/object_identifier.h"
 #include "server/parameter_binding.h"
+#include "server/redescribed_types.h"
 #include "server/statement_latency.h"
 #include "sql/query/lexer.h"
 #include "sql/session/row_size.h"
@@ -99,7 +100,7 @@ struct QueryHandler::Binding {
   Status check_types(const PreparedStatement& current) const {
     const StatementDescription* inherited = find_inherited_description();
     return check_binary_parameters(
-        message, statement->declared_types,
+        message, *statement,
         inherited ? inherited->last_inference.parameter_types : statement->parameter_types,
         current.parameter_types);
   }
@@ -492,11 +493,24 @@ EagerTask QueryHandler::describe_target(std::string_view body) {
 }
 
 Task<Status> QueryHandler::describe_statement(std::string_view name) {
-  CO_ASSIGN_OR_RETURN(const auto statement, session_.find_statement(name));
-  if (!statement->result_columns.empty()) {
-    const auto columns = co_await session_.describe_result(statement);
-    if (!columns && !needs_type_inference(*statement)) co_return std::unexpected(columns.error());
-    if (columns != statement->result_columns) co_return make_changed_result_error(name, "");
+  CO_ASSIGN_OR_RETURN(auto statement, session_.find_statement(name));
+  const bool has_result = !statement->result_columns.empty();
+  const bool can_redescribe =
+      !name.empty() && statement->declared_types != statement->parameter_types;
+  if (has_result || can_redescribe) {
+    auto columns = co_await session_.describe_result(statement);
+    if (has_result && !columns && !needs_type_inference(*statement))
+      co_return std::unexpected(columns.error());
+    if (can_redescribe && needs_type_inference(*statement)) {
+      const auto current = co_await session_.prepare(statement->sql, statement->declared_types);
+      if (current && (*current)->result_columns == statement->result_columns &&
+          record_redescribed_types(*statement, **current)) {
+        statement = *current;
+        columns = statement->result_columns;
+      }
+    }
+    if (has_result && columns != statement->result_columns)
+      co_return make_changed_result_error(name, "");
   }
   CO_RETURN_IF_ERROR(descriptions_.record_description(*statement));
   append_parameter_description(output_, statement->parameter_types);

@@ -1,7 +1,9 @@
 """After a migration, no value is converted to the type that its column had before."""
 
 import contextlib
+import uuid
 
+import psycopg
 import pytest
 from psycopg.pq import DiagnosticField
 from support.statements import expect_error
@@ -126,3 +128,110 @@ def test_binary_copy_refuses_the_types_of_an_earlier_transaction(client, migrato
     client.execute("ROLLBACK")
     copy_amount(fetch_type_oid())
     assert fetch_column(migrator, "amount") == ["1999"]
+
+
+def describe_copy_types(client, column_list="amount"):
+    """Describes a query without executing it, as asyncpg and pgx do."""
+    result = describe_statement(client, f"SELECT {column_list} FROM payments LIMIT 1".encode())
+    return [result.ftype(index) for index in range(result.nfields)]
+
+
+def copy_payment(client, types, column_list="amount"):
+    target = "payments" if column_list == "*" else f"payments ({column_list})"
+    with client.cursor().copy(f"COPY {target} FROM STDIN (FORMAT binary)") as copy:
+        copy.set_types(types)
+        copy.write_row([None] * (len(types) - 1) + [1999])
+
+
+def expect_disconnection():
+    return pytest.raises(psycopg.OperationalError, match="reconnect and retry")
+
+
+@pytest.mark.parametrize("column_list", ["amount", "id, amount", "*"])
+def test_binary_copy_that_repeats_a_cached_description_ends_the_connection(
+    client, migrator, column_list
+):
+    types = describe_copy_types(client, column_list)
+    copy_payment(client, types, column_list)
+    migrator.execute("ALTER TABLE payments ALTER amount TYPE float8")
+    with expect_error("40001"):
+        copy_payment(client, types, column_list)
+    with expect_disconnection():
+        copy_payment(client, types, column_list)
+    assert fetch_column(migrator, "amount") == ["1999"]
+
+
+@pytest.mark.parametrize(
+    "statement", ["CREATE INDEX ON payments (id)", "SELECT amount FROM payments"]
+)
+def test_other_statement_does_not_renew_a_cached_description(client, migrator, statement):
+    types = describe_copy_types(client)
+    migrator.execute("ALTER TABLE payments ALTER amount TYPE float8")
+    describe_statement(client, statement.encode())
+    assert get_sqlstate(client.pgconn.exec_prepared(b"", [])) is None
+    with expect_disconnection():
+        copy_payment(client, types)
+
+
+def test_binary_copy_accepts_the_types_of_a_new_description(client, migrator):
+    describe_statement(client, b"SELECT amount FROM payments")
+    types = describe_copy_types(client)
+    migrator.execute("ALTER TABLE payments ALTER amount TYPE float8")
+    with expect_error("40001"):
+        copy_payment(client, types)
+    types = describe_copy_types(client)
+    for _ in range(2):
+        copy_payment(client, types)
+    assert fetch_column(migrator, "amount") == ["1999"] * 2
+
+
+def test_binary_copy_ignores_the_description_of_an_executed_query(client, migrator):
+    describe_copy_types(client)
+    client.pgconn.exec_prepared(b"", [])
+    client.execute("ALTER TABLE payments ALTER amount TYPE float8")
+    copy_payment(client, ["float8"])
+    assert fetch_column(migrator, "amount") == ["1999"]
+
+
+def prepare_shared_insertion(client, suffix=""):
+    """The text is new to the server. As a pooler does, the tests never parse it again."""
+    sql = f"INSERT INTO payments (id) VALUES ($1) {suffix} -- {uuid.uuid4()}".encode()
+    client.pgconn.prepare(b"shared", sql)
+    return sql
+
+
+def insert_binary(client, value):
+    return get_sqlstate(client.pgconn.exec_prepared(b"shared", [value], [1]))
+
+
+@pytest.mark.parametrize("suffix", ["", "RETURNING paid"])
+def test_statement_that_is_described_again_accepts_the_described_type(
+    cluster, client, migrator, suffix
+):
+    with cluster.connect() as other:
+        other.pgconn.prepare(b"shared", prepare_shared_insertion(client, suffix))
+        migrator.execute("ALTER TABLE payments ALTER id TYPE bigint")
+        assert client.pgconn.describe_prepared(b"shared").param_type(0) == INT8_OID
+        for connection in (client, other):
+            assert insert_binary(connection, (7).to_bytes(4)) == b"0A000"
+            assert insert_binary(connection, (2**40).to_bytes(8)) is None
+    assert fetch_column(migrator, "id") == [str(2**40)] * 2
+
+
+@pytest.mark.parametrize(
+    ("types", "value"),
+    [(["real"], (7).to_bytes(4)), (["text"], b"1234"), (["bigint", "float8"], (7).to_bytes(8))],
+)
+def test_statement_that_is_described_again_refuses_a_value_of_a_former_size(
+    cluster, client, migrator, types, value
+):
+    with cluster.connect() as other:
+        other.pgconn.prepare(b"shared", prepare_shared_insertion(client))
+        for type_name in types:
+            migrator.execute(f"ALTER TABLE payments ALTER id TYPE {type_name}")
+            client.pgconn.describe_prepared(b"shared")
+        other.pgconn.describe_prepared(b"shared")
+        assert [insert_binary(connection, value) for connection in (client, other)] == [
+            b"0A000"
+        ] * 2
+    assert fetch_column(migrator, "id") == []

@@ -30,6 +30,14 @@ std::string make_source_query(const CopyStatement& copy) {
                      quote_identifier(table.name));
 }
 
+std::vector<ResultColumn> select_columns(const TableDefinition& table,
+                                         std::span<const std::size_t> indexes) {
+  std::vector<ResultColumn> columns;
+  for (const std::size_t index : indexes)
+    columns.push_back({table.columns[index].name, table.columns[index].type});
+  return columns;
+}
+
 Task<Result<std::optional<RowBatch>>> fetch_next_batch(Portal& portal,
                                                        std::optional<RowBatch> fetched_batch) {
   if (fetched_batch) co_return fetched_batch;
@@ -138,8 +146,12 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     input_ = std::make_unique<CopyInput>(context_, session_.planner, session_.services.runtime);
     CO_RETURN_IF_ERROR(co_await input_->start(copy_, partition_name));
     if (!is_binary()) co_return Status();
-    co_return co_await session_.transaction.get_described_tables().check_binary_copy(
-        context_, copy_, table, initial_definition);
+    CO_RETURN_IF_ERROR(co_await session_.transaction.get_described_tables().check_binary_copy(
+        context_, copy_, table, initial_definition));
+    const TableDefinition& definition = *table.version->definition;
+    CO_ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy_, definition));
+    co_return session_.copy_descriptions.check_types(copy_, partition_name,
+                                                     select_columns(definition, indexes));
   }
 
   Task<Status> start_output() {
@@ -192,15 +204,11 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     CO_RETURN_IF_ERROR(
         check_privileges(*context_.authorization, definition, copy_.table.name, kSelectPrivilege));
     CO_ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy_, definition));
-    std::vector<ResultColumn> columns;
     std::vector<ColumnId> column_ids;
-    for (const std::size_t index : indexes) {
-      columns.push_back({definition.columns[index].name, definition.columns[index].type});
-      column_ids.push_back(definition.columns[index].id);
-    }
-    co_return create_output(
-        columns, make_table_source(session_.services.cache, *context_.interruption, table,
-                                   std::move(column_ids)));
+    for (const std::size_t index : indexes) column_ids.push_back(definition.columns[index].id);
+    co_return create_output(select_columns(definition, indexes),
+                            make_table_source(session_.services.cache, *context_.interruption,
+                                              table, std::move(column_ids)));
   }
 
   /// Also serves a name that is no stored table, such as that of a system view.

@@ -6,6 +6,7 @@
 
 #include "common/memory_account.h"
 #include "sql/dialect/statement_planner.h"
+#include "sql/session/copy_descriptions.h"
 #include "sql/session/named_objects.h"
 #include "sql/session/planned_query.h"
 #include "sql/session/session_transaction.h"
@@ -60,6 +61,7 @@ struct SessionState {
   StatementActivity activity;
   StatementCache statement_cache;
   NamedObjects<const PreparedStatement> statements;
+  CopyDescriptions copy_descriptions;
   std::vector<Notice> notices;
   /// See `Session::set_implicit_block`.
   bool is_implicit_block = false;

@@ -345,6 +345,7 @@ PortalPointer try_bind_statement(SessionState& session, const PreparedStatement&
   session.start_statement();
   std::optional<StatementContext> context = session.try_make_context(*query);
   if (!context) return nullptr;
+  session.copy_descriptions.record_execution(statement.sql);
   auto portal =
       std::make_shared<QueryPortal>(session, std::shared_ptr<PlannedQuery>(statement.body, query),
                                     *std::move(context), std::move(parameters));
@@ -364,12 +365,17 @@ Task<Result<std::vector<ResultColumn>>> describe_statement(SessionState& session
   CO_ASSIGN_OR_RETURN(const StatementContext context, co_await session.make_context(query));
   if (!query->is_current(context))
     CO_RETURN_IF_ERROR(co_await query->update_plan(session, context));
-  co_return query->get_plan()->get_result_columns();
+  const QueryPlan& plan = *query->get_plan();
+  // Otherwise the client receives an error. A replica runs no COPY FROM.
+  if (plan.get_result_columns() == statement->result_columns && session.services.transactions)
+    session.copy_descriptions.record_description(statement->sql, plan);
+  co_return plan.get_result_columns();
 }
 
 Task<Result<PortalPointer>> bind_statement(SessionState& session, StatementPointer statement,
                                            std::vector<Value> parameters) {
   CO_RETURN_IF_ERROR(check_statement_allowed(session, statement->body.get()));
+  session.copy_descriptions.record_execution(statement->sql);
   Result<PortalPointer> portal;
   if (auto* query = std::get_if<PlannedQuery>(statement->body.get())) {
     std::shared_ptr<PlannedQuery> shared_query(statement->body, query);
