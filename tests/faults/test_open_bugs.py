@@ -56,14 +56,14 @@ def test_late_duplicate_upload_keeps_no_erased_value(start_cluster):
     assert not find_stored_secrets(database)
 
 
-@expect_failure("H202: a named statement keeps the parameter types of its Parse")
-def test_statement_that_is_described_again_accepts_the_described_type(cluster):
+@expect_failure("H202: the size of a binary value does not exclude the former type")
+def test_statement_that_is_described_again_accepts_a_type_of_the_same_size(cluster):
     with cluster.connect() as connection:
         connection.execute("CREATE TABLE payments (amount integer)")
         client = connection.pgconn
         client.prepare(b"insertion", b"INSERT INTO payments VALUES ($1)")
-        connection.execute("ALTER TABLE payments ALTER amount TYPE bigint")
-        value_format = {23: "!i", 20: "!q"}[client.describe_prepared(b"insertion").param_type(0)]
+        connection.execute("ALTER TABLE payments ALTER amount TYPE real")
+        value_format = {23: "!i", 700: "!f"}[client.describe_prepared(b"insertion").param_type(0)]
         result = client.exec_prepared(b"insertion", [struct.pack(value_format, 5)], [1])
         assert result.error_message == b""
 

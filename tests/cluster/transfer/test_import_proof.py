@@ -1,5 +1,6 @@
 """A file of another table loads only if the history shows each origin of the target's rows."""
 
+import itertools
 import uuid
 
 import pytest
@@ -154,6 +155,14 @@ def replace_imported_partition(database):
     )
 
 
+def replace_imported_rows(database):
+    """Keeps the row count and the definition of `target`."""
+    database.execute("DELETE FROM target; INSERT INTO target TABLE source")
+
+
+EQUAL_COUNT = pytest.mark.xfail(reason="K309: no history", raises=AssertionError, strict=True)
+
+
 @pytest.fixture
 def loader_dsn(cluster, database, source):
     """That of a user who cannot read `target`, and therefore sees none of its history."""
@@ -168,8 +177,14 @@ def loader_dsn(cluster, database, source):
     return make_conninfo(cluster.primary_dsn, user=name, password="loader")
 
 
-@pytest.mark.parametrize("move_rows", [copy_rows, replace_imported_partition])
-@pytest.mark.parametrize("sees_history", [False, True])
+@pytest.mark.parametrize(
+    ("move_rows", "sees_history"),
+    [
+        *itertools.product([copy_rows, replace_imported_partition], [False, True]),
+        (replace_imported_rows, True),
+        pytest.param(replace_imported_rows, False, marks=EQUAL_COUNT),
+    ],
+)
 def test_refuses_the_rows_of_an_older_entry_that_arrive_during_an_import(
     cluster, database, source, loader_dsn, move_rows, sees_history
 ):
