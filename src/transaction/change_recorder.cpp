@@ -12,6 +12,8 @@ namespace {
 
 /// Of a commit that no statement has made, such as a step of an index build.
 constexpr std::string_view kMaintenanceOperation = "MAINTENANCE";
+constexpr std::string_view kPartitionAddition = "ADD PARTITION";
+constexpr std::string_view kPartitionDrop = "DROP PARTITION";
 
 std::uint64_t count_rows(const std::optional<TableState>& table) {
   std::uint64_t row_count = 0;
@@ -42,6 +44,7 @@ struct PartitionChange {
   /// Absent if the partition does not exist.
   std::optional<std::uint64_t> rows_before;
   std::optional<std::uint64_t> rows_after;
+  std::string commands;
 };
 
 std::vector<PartitionChange> list_partition_changes(const PartitionMap& base,
@@ -59,6 +62,24 @@ std::vector<PartitionChange> list_partition_changes(const PartitionMap& base,
   }
   for (const auto& [name, content] : base_contents) changes.push_back({name, content.row_count});
   return changes;
+}
+
+/// Ignores the fields that describe the partitions.
+bool is_redefined(TableDefinition base, const TableDefinition& current) {
+  base.has_partition_tables = current.has_partition_tables;
+  base.listed_partition_tables = current.listed_partition_tables;
+  base.has_default_partition = current.has_default_partition;
+  return base != current;
+}
+
+/// Whether the history's rows for `changes` omit what `table_commands` have done to `table`.
+bool needs_table_row(const OpenTable& table, const std::vector<PartitionChange>& changes,
+                     const std::string& table_commands) {
+  // After a rename, no other row tells that the name now means a table with other rows.
+  if (changes.empty() || table.base->entry.name != table.current->entry.name) return true;
+  if (std::ranges::contains(changes, table_commands, &PartitionChange::commands)) return false;
+  return table_commands.contains("RESTORE TABLE") ||
+         is_redefined(*table.base->version->definition, *table.current->version->definition);
 }
 
 void encode_location(const ChangeRecorder::Location& location, proto::PartitionLocation& message) {
@@ -189,23 +210,26 @@ std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
     }
     if (const auto& names = scope_.at(id))
       std::erase_if(changes, [&](const auto& change) { return !names->contains(change.name); });
-    // Otherwise no row would tell that the name now means a table with other rows.
-    const bool is_renamed =
-        table.base && table.current && table.base->entry.name != table.current->entry.name;
-    if (changes.empty() || is_renamed)
-      changes.push_back({"", count_rows(table.base), count_rows(table.current)});
+    const std::string table_commands = format_commands(id, {});
+    for (PartitionChange& change : changes) {
+      change.commands = change.rows_after ? format_commands(id, std::string(change.name))
+                                          : std::string(kPartitionDrop);
+      if (change.commands.empty())
+        change.commands = change.rows_before ? table_commands : kPartitionAddition;
+    }
+    if (needs_table_row(table, changes, table_commands)) {
+      std::string commands = table.current ? format_commands(id, "") : "DROP TABLE";
+      changes.push_back({"", count_rows(table.base), count_rows(table.current),
+                         commands.empty() ? table_commands : std::move(commands)});
+    }
     const QualifiedName& name = (table.current ? table.current : table.base)->entry.name;
     for (const PartitionChange& change : changes) {
-      std::string text = !table.current       ? "DROP TABLE"
-                         : !change.rows_after ? "DROP PARTITION"
-                                              : format_commands(id, std::string(change.name));
-      if (text.empty()) text = change.rows_before ? format_commands(id, {}) : "ADD PARTITION";
       proto::HistoryOperation& operation = *transaction.add_operations();
       operation.set_table_id(id.value);
       operation.set_schema(name.schema);
       operation.set_table_name(name.name);
       operation.set_partition_name(change.name);
-      operation.set_operation(text.empty() ? kMaintenanceOperation : text);
+      operation.set_operation(change.commands.empty() ? kMaintenanceOperation : change.commands);
       operation.set_rows_before(change.rows_before.value_or(0));
       operation.set_rows_after(change.rows_after.value_or(0));
     }

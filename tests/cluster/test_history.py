@@ -189,6 +189,34 @@ def test_the_view_names_each_change_and_its_author(connect):
 
 
 @pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        ("RESTORE TABLE lines {past}", [("ADD PARTITION", "p2"), ("RESTORE TABLE", None)]),
+        (
+            "RESTORE TABLE lines PARTITION p2 {past}",
+            [("ADD PARTITION", "p2"), ("RESTORE TABLE", None)],
+        ),
+        (
+            "ALTER TABLE lines DROP note, DROP PARTITION p1",
+            [("DROP PARTITION", "p1"), ("ALTER TABLE", None)],
+        ),
+        (
+            "DELETE FROM lines; ALTER TABLE lines ADD PARTITION p3 FOR VALUES FROM (3) TO (4)",
+            [("ALTER TABLE, DELETE", "p1"), ("ADD PARTITION", "p3")],
+        ),
+        ("CREATE TABLE rest PARTITION OF lines DEFAULT", [("ADD PARTITION", "rest")]),
+    ],
+)
+def test_partition_rows_hide_no_change_of_the_table(connect, script, expected):
+    writer = connect()
+    past = f"FOR SYSTEM_VERSION AS OF {commit(writer, CREATE_LINES)}"
+    writer.execute("ALTER TABLE lines DROP PARTITION p2")
+    lsn = commit(writer, script.format(past=past))
+    query = "SELECT operation, partition_name FROM fenceline.history WHERE lsn = %s ORDER BY 2"
+    assert writer.execute(query, [lsn]).fetchall() == expected
+
+
+@pytest.mark.parametrize(
     "mistake",
     [
         "DELETE FROM lines WHERE id > 5",
