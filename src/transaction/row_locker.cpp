@@ -252,7 +252,10 @@ Task<Result<bool>> RowLocker::acquire_locks(const OpenTable& table, std::vector<
   co_return std::unexpected(std::move(status).error());
 }
 
-std::unexpected<Error> RowLocker::report_conflict(const OpenTable& table) {
+std::unexpected<Error> RowLocker::report_conflict(const OpenTable& table,
+                                                  std::span<const LockUse> partition_locks) {
+  for (const LockUse& lock : partition_locks)
+    statement_.exclusion_targets.insert(make_exclusion_target(lock.target));
   statement_.needs_restart = !pinned_snapshot_;
   statement_.found_rows.reset();
   return make_concurrent_update_error(table.current->entry.name);
@@ -286,18 +289,14 @@ Task<Status> RowLocker::lock_keys(TableId table_id, std::span<const KeyLock> key
                       co_await acquire_locks(table, std::move(locks), LockMode::kRowShare, policy));
   if (!has_changed || !were_read) {
     for (const KeyLock& key : keys) {
-      if (key.use != KeyUse::kChangedRow || table.owns_partition(key.partition)) continue;
+      if (key.use != KeyUse::kChangedRow) continue;
       const LockUse lock{make_row_change_target(table, key.key), LockMode::kRowExclusive};
       CO_RETURN_IF_ERROR(co_await acquire_lock(lock, policy));
     }
     co_return Status();
   }
 
-  const std::unexpected<Error> conflict = report_conflict(table);
-  if (policy == LockWaitPolicy::kWait) {
-    for (const LockUse& lock : partition_locks)
-      statement_.exclusion_targets.insert(make_exclusion_target(lock.target));
-  }
+  const std::unexpected<Error> conflict = report_conflict(table, partition_locks);
   // A write of a whole partition or table does not record whether it has changed keys.
   partition_locks.push_back({make_table_target(table), LockMode::kRowShare});
   partition_locks.push_back(make_key_change_marker(table));
@@ -357,17 +356,17 @@ Task<Status> RowLocker::wait_for_row_writers(TableId table_id, std::span<const R
 
 Status RowLocker::check_awaited_rows(TableId table) {
   if (!statement_.has_changed_awaited_row) return {};
-  return report_conflict(write_set_.get_table(table));
+  return report_conflict(write_set_.get_table(table), {});
 }
 
 Task<Status> RowLocker::lock_partitions(TableId table_id, std::span<const std::uint32_t> partitions,
                                         LockMode mode, bool were_read, LockWaitPolicy policy) {
   const OpenTable& table = write_set_.get_table(table_id);
-  std::vector<LockUse> locks = list_partition_locks(table, partitions, mode);
+  const std::vector<LockUse> locks = list_partition_locks(table, partitions, mode);
   CO_ASSIGN_OR_RETURN(const bool has_changed,
-                      co_await acquire_locks(table, std::move(locks), kLayoutChangeMode, policy));
+                      co_await acquire_locks(table, locks, kLayoutChangeMode, policy));
   // The later statements of a REPEATABLE READ transaction would read the partition's new rows.
-  if (has_changed && (were_read || pinned_snapshot_)) co_return report_conflict(table);
+  if (has_changed && (were_read || pinned_snapshot_)) co_return report_conflict(table, locks);
   co_return Status();
 }
 

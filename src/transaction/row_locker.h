@@ -107,7 +107,7 @@ class RowLocker {
     bool has_changed_awaited_row = false;
     /// How long a wait for a lock prolongs the exclusion. It doubles whenever that was too short.
     Duration exclusion_timeout = std::chrono::milliseconds(100);
-    /// One for each partition in which a run has found a changed key.
+    /// One for each partition in which a run has found changed rows.
     std::set<LockTarget> exclusion_targets;
     std::optional<std::vector<RowKey>> found_rows;
   };
@@ -136,7 +136,9 @@ class RowLocker {
   UnreadChange find_unread_change(const OpenTable& table, std::span<const LockUse> locks) const;
   /// Returns those of `locks` that the current run has acquired.
   std::vector<LockUse> select_new_locks(std::span<const LockUse> locks) const;
-  std::unexpected<Error> report_conflict(const OpenTable& table);
+  /// `exclude_writers` then applies to the partitions of `partition_locks`.
+  std::unexpected<Error> report_conflict(const OpenTable& table,
+                                         std::span<const LockUse> partition_locks);
 
   const Catalog& catalog_;
   const ProposedVersions& proposed_versions_;

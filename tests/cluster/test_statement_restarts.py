@@ -316,6 +316,33 @@ def test_statement_ends_although_each_run_finds_another_changed_row(sessions, sq
     assert (run_count, deletions[0].result().rowcount) == (4, 1)
 
 
+@pytest.mark.parametrize(
+    ("key", "policy"), [(", PRIMARY KEY (id, tenant)", "NOWAIT"), ("", "NOWAIT"), ("", "")]
+)
+def test_every_kind_of_row_lock_delays_new_writers_after_many_restarts(sessions, key, policy):
+    sessions.monitor.execute(
+        f"""DROP TABLE t; CREATE TABLE t (id int, tenant int{key}) PARTITION BY LIST (tenant);
+        CREATE TABLE t_0 PARTITION OF t FOR VALUES IN (0);
+        CREATE TABLE t_1 PARTITION OF t FOR VALUES IN (1);
+        CREATE TABLE t_2 PARTITION OF t FOR VALUES IN (2);
+        INSERT INTO t SELECT g, g % 3 FROM generate_series(1, 20) g"""
+    )
+    rival = sessions.connect()
+    deletions = []
+
+    def delete_head(number):
+        if number < 4:
+            rival.execute(f"DELETE FROM t WHERE id = {number}")
+        else:
+            deletions.append(sessions.start_blocked_statement(rival, "DELETE FROM t WHERE id = 5"))
+            # The lock that an earlier run has left would end with the statement's next wait.
+            sql = "SELECT mode FROM pg_locks WHERE NOT granted AND locktype = 'partition'"
+            assert fetch_value(sessions.monitor, sql) == "RowExclusiveLock"
+
+    _, future = count_runs(sessions, f"{FIRST_JOB} {policy}", delete_head)
+    assert (future.result().fetchall(), deletions[0].result().rowcount) == ([(4,)], 1)
+
+
 @pytest.mark.parametrize("clause", ["UPDATE SKIP LOCKED", "UPDATE NOWAIT", "SHARE", "KEY SHARE"])
 def test_new_worker_does_not_overtake_a_statement_with_many_restarts(sessions, clause):
     sessions.monitor.execute("INSERT INTO t SELECT g, 1 FROM generate_series(4, 100) g")

@@ -140,6 +140,20 @@ def test_skip_awaits_the_writers_of_each_partition_and_key(cluster, setup, rows)
         assert insert.result().rowcount == 2
 
 
+@pytest.mark.parametrize("partition", [0, 1])
+def test_skip_awaits_a_small_deletion_after_a_load_of_one_partition(cluster, postgres, partition):
+    setup = """DROP TABLE IF EXISTS t;
+        CREATE TABLE t (part int, id int, PRIMARY KEY (part, id)) PARTITION BY LIST (part);
+        CREATE TABLE t_0 PARTITION OF t FOR VALUES IN (0);
+        CREATE TABLE t_1 PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (0, 0), (1, 0)"""
+    steps = [
+        (0, "INSERT INTO t SELECT 0, generate_series(1, 3000)"),
+        (0, "DELETE FROM t WHERE id = 0"),
+        (1, f"INSERT INTO t VALUES ({partition}, 0) ON CONFLICT DO NOTHING"),
+    ]
+    compare_transactions((cluster, postgres), setup, "READ COMMITTED", steps, "TABLE t")
+
+
 def test_skipped_row_must_be_within_the_named_partition(cluster):
     with cluster.connect() as client:
         client.execute("""CREATE TABLE lines (month int, id int, code int,
