@@ -151,6 +151,9 @@ Task<Status> BackupLog::create_identity() {
 
 /// An epoch has one writer. So two logs with the same fence agree until either has the next one.
 Task<Status> BackupLog::check_continuation(ObjectReader& source, const LogState& state) const {
+  // `reincarnate` replaces the source's `checkpoint` before its `lease`, and keeps its epochs.
+  if (state.incarnation != state_.incarnation)
+    co_return make_refusal("`fenceline reincarnate` has replaced the `checkpoint` of --store");
   const SlotIndex next_slot = has_state_ ? state_.next_slot : pointer_.next_slot();
   const Epoch epoch = has_state_ ? state_.get_epoch() : Epoch{pointer_.epoch()};
   if (next_slot == 0) co_return Status();

@@ -28,7 +28,8 @@ class BackupLog {
   IncarnationId get_incarnation() const { return state_.incarnation; }
   const proto::CheckpointPointer& get_pointer() const { return pointer_; }
 
-  /// Errors: kObjectNotInPrerequisiteState if `state` of `source` lacks a slot of this log.
+  /// Errors: kObjectNotInPrerequisiteState if `state` of `source` lacks a slot of this log, or has
+  /// another incarnation.
   Task<Status> check_continuation(ObjectReader& source, const LogState& state) const;
 
   /// Both require the objects of the new state. After an error, open the log again.

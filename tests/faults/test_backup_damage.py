@@ -103,6 +103,24 @@ def test_recorded_end_of_another_incarnation_is_ignored(start_cluster):
     assert f"lacks {lost_key}" in result.stdout + result.stderr
 
 
+def test_copy_of_a_backup_is_unchanged_by_the_promotion_of_its_source(start_cluster):
+    cluster = start_cluster(replicas=0)
+    first, second, empty = (Backup(cluster, prefix) for prefix in ("first", "second", "empty"))
+    second.source_arguments = empty.source_arguments = first.store_arguments
+    lsn = run_passes(cluster, first)
+    parse_report(second.run_backup())
+    objects = read_objects(second)
+    # The promotion ends between its writes of `checkpoint` and of `lease`.
+    cluster.store.add_fault("error", status=403, method="PUT", key="first/lease")
+    assert "AccessDenied" in first.run_offline_command("reincarnate").stderr
+    for backup in (second, empty):
+        result = backup.run_backup()
+        assert result.returncode == 1
+        assert "give --to an empty prefix" in result.stderr
+    assert read_objects(second) == objects
+    assert parse_report(second.run_offline_command("verify"))["lsn"] == lsn
+
+
 def test_slots_of_a_later_primary_are_not_replayed_on_a_restored_backup(start_cluster):
     cluster = start_cluster(replicas=0, standbys=1)
     backup = Backup(cluster)
