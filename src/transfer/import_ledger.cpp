@@ -147,6 +147,7 @@ Status ImportLedger::remove_imported_objects(SqlClient& client, std::vector<Obje
   const auto is_imported = [&](const ObjectInput& object) {
     return entity_tags.contains(object.file.get_name());
   };
+  const std::set<std::string> urls = list_urls(objects);
   const std::size_t imported_count = std::erase_if(objects, is_imported);
   // Only a later count includes the rows of every entry that was read.
   ASSIGN_OR_RETURN(const ImportTarget current, ImportTarget::describe(client, target_.quoted_name));
@@ -157,7 +158,10 @@ Status ImportLedger::remove_imported_objects(SqlClient& client, std::vector<Obje
                       "them again, run DELETE FROM {} WHERE {}",
                       target_.quoted_name, quoted_name_, own_condition_);
   }
-  if (imported_count > 0) RETURN_IF_ERROR(check_uncertain_entries(client));
+  if (imported_count > 0) {
+    RETURN_IF_ERROR(check_uncertain_entries(client));
+    RETURN_IF_ERROR(check_former_partition(client, urls));
+  }
   ASSIGN_OR_RETURN(const std::vector<ForeignEntry> entries, fetch_foreign_entries(client, objects));
   if (entries.empty()) return {};
   // No table had the rows of these objects before their oldest entry.
@@ -206,6 +210,28 @@ Status ImportLedger::check_uncertain_entries(SqlClient& client) const {
                     "if it has them, run UPDATE {1} SET table_identity = {2} || "
                     "coalesce(substring(table_identity FROM ' .*'), '') WHERE {3}",
                     target_.quoted_name, quoted_name_, identity, condition);
+}
+
+Status ImportLedger::check_former_partition(SqlClient& client,
+                                            const std::set<std::string>& urls) const {
+  if (!has_identity_columns_) return {};
+  ASSIGN_OR_RETURN(const auto removal, PartitionRemoval::fetch(client, target_));
+  if (!removal) return {};
+  const std::string identity = quote_literal(target_.identity + ' ' + removal->lsn);
+  const std::string condition =
+      fmt::format("{} AND url <> '' AND imported_at < {} AND table_identity IS DISTINCT FROM {}",
+                  own_condition_, quote_literal(removal->time), identity);
+  ASSIGN_OR_RETURN(const auto entity_tags, fetch_entity_tags(client, condition));
+  for (const std::string& url : entity_tags | std::views::keys) {
+    if (!urls.contains(url)) continue;
+    return make_error(
+        ErrorCode::kDataException,
+        "{0}: the object was imported into a former partition named {1}; if {1} lacks "
+        "its rows, use DELETE FROM {2} WHERE {3}; if it has them, run UPDATE {2} SET "
+        "table_identity = {4} WHERE {3}",
+        url, target_.quoted_name, quoted_name_, condition, identity);
+  }
+  return {};
 }
 
 std::string ImportLedger::make_foreign_condition(const std::string& quoted_ledger_name,

@@ -96,6 +96,10 @@ class ImportLedger {
   /// An entry of release 3 or of another database has only the table's OID, and at best its name.
   /// Fails if the table was created or emptied after such entries, or if a later one had its name.
   [[nodiscard]] Status check_uncertain_entries(SqlClient& client) const;
+  /// Fails if one of `urls` was imported into a partition that only had the name of the target.
+  /// The user's confirmation appends the LSN of that partition's removal to `table_identity`.
+  [[nodiscard]] Status check_former_partition(SqlClient& client,
+                                              const std::set<std::string>& urls) const;
   /// Searches every ledger that the user may read. Omits the entries that are older than the
   /// table's entry with an empty URL. The oldest comes first.
   Result<std::vector<ForeignEntry>> fetch_foreign_entries(

@@ -79,6 +79,20 @@ Result<RowHistory> RowHistory::fetch(SqlClient& client, const ImportTarget& targ
   return history;
 }
 
+Result<std::optional<PartitionRemoval>> PartitionRemoval::fetch(SqlClient& client,
+                                                                const ImportTarget& target) {
+  if (!target.is_partition()) return std::nullopt;
+  // If one transaction drops or detaches it and creates it, the partition only loses its rows.
+  const char* sql =
+      "SELECT lsn, committed_at FROM fenceline.history WHERE schema_name = $1 AND table_name = $2 "
+      "AND partition_name = $3 AND (operation = 'DROP PARTITION' OR rows_before > 0 AND "
+      "rows_after = 0 AND operation ~ 'CREATE TABLE|EXCHANGE') ORDER BY lsn DESC LIMIT 1";
+  ASSIGN_OR_RETURN(const auto rows,
+                   client.fetch_rows(sql, {target.schema, target.stored_name, target.name}));
+  if (rows.empty()) return std::nullopt;
+  return PartitionRemoval{rows[0].at(0), rows[0].at(1)};
+}
+
 Result<bool> has_history_since(SqlClient& client, const ImportTarget& target,
                                const std::string& since) {
   const auto rows = client.fetch_rows(

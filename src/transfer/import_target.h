@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "transfer/sql_client.h"
@@ -45,6 +46,18 @@ struct RowHistory {
   std::set<std::string> copy_applications;
   /// Whether there is any other one, such as an INSERT, an EXCHANGE PARTITION or a RESTORE.
   bool has_other_commits = false;
+};
+
+/// The last commit in `fenceline.history` that removed a partition with the name of a target. The
+/// next partition of that name has the same OID and identity.
+struct PartitionRemoval {
+  /// Returns nothing if there is none, or if `target` is no partition.
+  static Result<std::optional<PartitionRemoval>> fetch(SqlClient& client,
+                                                       const ImportTarget& target);
+
+  std::string lsn;
+  /// The text of a timestamptz.
+  std::string time;
 };
 
 /// Whether `RowHistory::fetch` sees every commit from `since` on. It does not if the user may not

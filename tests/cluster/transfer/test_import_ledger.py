@@ -333,3 +333,38 @@ def test_refuses_entries_of_release_3_that_are_older_than_the_table(database, so
     )
     run_printed_statement(source, table="source")
     assert "imported 0 rows" in source.run_import(table="source")
+
+
+RECREATION = "CREATE TABLE target_2 PARTITION OF target DEFAULT"
+
+
+@pytest.mark.usefixtures("partition_tables")
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["DROP TABLE target_2", RECREATION],
+        [f"DROP TABLE target_2; {RECREATION}"],
+        [f"ALTER TABLE target DROP PARTITION target_2; {RECREATION}"],
+        [f"ALTER TABLE target DETACH PARTITION target_2; DROP TABLE target_2; {RECREATION}"],
+    ],
+)
+def test_refuses_the_entries_of_a_dropped_partition_table(database, source, statements):
+    source.run_import(key="month=2", table="target_2")
+    for statement in statements:
+        database.execute(statement)
+    source.run_import(key="month=3", table="target_2")
+    assert "imported 0 rows" in source.run_import(key="month=3", table="target_2")
+    output = source.run_import(key="month=2", table="target_2", exit_status=1)
+    database.execute(output.partition(", use ")[2].partition(";")[0])
+    source.run_import(key="month=2", table="target_2")
+    assert source.read_rows() == MONTH_ROWS[2:]
+
+
+@pytest.mark.usefixtures("partition_tables")
+def test_one_statement_confirms_the_entries_of_a_reattached_partition(database, source):
+    source.run_import(key="month=2", table="target_2")
+    database.execute("ALTER TABLE target DETACH PARTITION target_2")
+    database.execute("ALTER TABLE target ATTACH PARTITION target_2 DEFAULT")
+    run_printed_statement(source, key="month=2", table="target_2")
+    for table in ("target_2", "target"):
+        assert "imported 0 rows" in source.run_import(key="month=2", table=table)
