@@ -9,6 +9,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <limits>
 
 #include "schema/datetime_text.h"
 #include "schema/text_format.h"
@@ -36,11 +37,19 @@ Result<Value> get_microseconds(const Array& array, std::int64_t row) {
   const auto unit = static_cast<const Array::TypeClass&>(*array.type()).unit();
   const Int128 nanoseconds = Int128{array.Value(row)} * kNanosecondsPerUnit[unit];
   const auto microseconds = static_cast<std::int64_t>(nanoseconds / 1000);
-  const bool is_in_range = std::same_as<Array, arrow::TimestampArray> ||
-                           (microseconds >= 0 && microseconds <= kMicrosecondsPerDay);
+  // The lowest value is NumPy's NaT. The next one is -infinity.
+  const bool is_in_range = std::same_as<Array, arrow::TimestampArray>
+                               ? microseconds != std::numeric_limits<std::int64_t>::min()
+                               : microseconds >= 0 && microseconds <= kMicrosecondsPerDay;
   if (Int128{microseconds} * 1000 == nanoseconds && is_in_range) return microseconds;
   return make_error(ErrorCode::kDatetimeFieldOverflow,
                     "the timestamp is out of range or has a fraction of a microsecond");
+}
+
+Result<Value> get_day_number(const arrow::Date32Array& array, std::int64_t row) {
+  const std::int32_t day_number = array.Value(row);
+  if (day_number != std::numeric_limits<std::int32_t>::min()) return std::int64_t{day_number};
+  return make_error(ErrorCode::kDatetimeFieldOverflow, "the date is out of range");
 }
 
 /// The array's values have at most `kMaxNumericPrecision` digits, so the low-order bytes suffice.
@@ -184,7 +193,7 @@ Result<Value> get_arrow_value(const arrow::Array& array, std::int64_t row) {
     case FIXED_SIZE_BINARY:
       return get_element<arrow::FixedSizeBinaryArray, std::string>(array, row);
     case DATE32:
-      return get_element<arrow::Date32Array>(array, row);
+      return get_day_number(static_cast<const arrow::Date32Array&>(array), row);
     case TIMESTAMP:
       return get_microseconds(static_cast<const arrow::TimestampArray&>(array), row);
     case TIME32:

@@ -1,6 +1,7 @@
 """Import discards no part of a time, an interval or an array element."""
 
 import pytest
+from support.transfer import run_duckdb
 
 
 @pytest.mark.parametrize(
@@ -35,3 +36,17 @@ def test_keeps_or_refuses_each_part(database, run_import, tmp_path, type_name, t
         assert "would discard" in result
     else:
         assert database.execute("SELECT value::text FROM target").fetchall() == [(expected,)]
+
+
+@pytest.mark.parametrize(("type_name", "size"), [("timestamp", 8), ("timestamptz", 8), ("date", 4)])
+def test_lowest_integer_is_not_read_as_negative_infinity(run_import, tmp_path, type_name, size):
+    """NumPy's NaT has that value."""
+    path = tmp_path / "input.parquet"
+    query = f"SELECT '-infinity'::{type_name} AS paid"
+    run_duckdb(f"COPY ({query}) TO '{path}' (COMPRESSION uncompressed)")
+    assert run_import("paid text", path.name) == [("-infinity",)]
+    lowest, infinity = (
+        (offset - 2 ** (8 * size - 1)).to_bytes(size, "little", signed=True) for offset in (0, 1)
+    )
+    path.write_bytes(path.read_bytes().replace(infinity, lowest))
+    assert "out of range" in run_import(f"paid {type_name}", path.name)
