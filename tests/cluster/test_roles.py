@@ -1,5 +1,6 @@
 """SET ROLE and the parameters of roles, for users that log in."""
 
+import psycopg
 import pytest
 from support.compared_sessions import PASSWORD, SYSTEMS, fetch_value, start_system
 from support.statements import expect_error
@@ -65,3 +66,53 @@ def test_revoked_membership_ends_a_set_role(cluster):
                 carol.execute("SELECT 1")
             carol.execute("RESET ROLE")
             assert fetch_value(carol, "SELECT current_user") == "carol"
+
+
+def test_superuser_accepts_the_options_of_a_dump(cluster):
+    options = "INHERIT CREATEROLE CREATEDB LOGIN REPLICATION BYPASSRLS"
+    with cluster.connect() as admin:
+        admin.execute("CREATE ROLE restored")
+        for prefix in ("", "NOSUPERUSER"):
+            with expect_error("0A000"):
+                admin.execute(f"ALTER ROLE restored WITH {prefix} {options}")
+        admin.execute(f"ALTER ROLE restored WITH SUPERUSER {options}")
+        query = "SELECT rolsuper AND rolcanlogin FROM pg_roles WHERE rolname = 'restored'"
+        assert admin.execute(query).fetchone() == (True,)
+
+
+def test_md5_verifier_does_not_become_the_password(cluster):
+    with cluster.connect() as admin:
+        with expect_error("0A000"):
+            admin.execute(f"CREATE USER legacy PASSWORD 'md5{'0a' * 16}'")
+        admin.execute(f"CREATE USER legacy PASSWORD 'md5{'0z' * 16}'")
+
+
+def test_metadata_has_domain_constraints_and_referenced_tables(system):
+    with system.connect() as admin:
+        admin.execute(
+            """CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE TABLE keys (id int);
+            CREATE ROLE referrer; GRANT REFERENCES ON keys TO referrer"""
+        )
+        for query in (
+            "SELECT (-1)::positive",
+            "SELECT (-n)::positive FROM generate_series(1, 2) n",
+        ):
+            with pytest.raises(psycopg.errors.CheckViolation) as raised:
+                admin.execute(query)
+            assert raised.value.diag.constraint_name == "positive_check"
+        checks = """SELECT check_clause::text FROM information_schema.check_constraints
+            WHERE constraint_name = 'positive_check'"""
+        assert [row[0].upper() for row in admin.execute(checks)] == ["(VALUE > 0)"]
+        admin.execute("SET ROLE referrer")
+        assert admin.execute(checks).fetchall() == []
+        tables = "SELECT count(*) FROM information_schema.tables WHERE table_name = 'keys'"
+        assert admin.execute(tables).fetchone() == (1,)
+
+
+@pytest.mark.xfail(reason="Y204: no field of the data type", raises=AssertionError, strict=True)
+def test_domain_violation_names_the_data_type(cluster):
+    with cluster.connect() as admin:
+        admin.execute("CREATE DOMAIN negative AS int CHECK (VALUE < 0)")
+        with pytest.raises(psycopg.errors.CheckViolation) as raised:
+            admin.execute("SELECT 1::negative")
+        assert raised.value.diag.datatype_name == "negative"

@@ -109,10 +109,22 @@ Task<Status> check_table_independent(const StatementContext& context, const Tabl
       entry.name.name);
 }
 
+bool is_md5_verifier(std::string_view password) {
+  constexpr std::string_view kPrefix = "md5";
+  constexpr std::size_t kDigitCount = 32;
+  return password.size() == kPrefix.size() + kDigitCount && password.starts_with(kPrefix) &&
+         password.find_first_not_of("0123456789abcdef", kPrefix.size()) == std::string_view::npos;
+}
+
 Status apply_attributes(const DefineUser& statement, UserDefinition& user) {
   if (statement.password && statement.password->size() > kMaxPasswordLength) {
     return make_error(ErrorCode::kProgramLimitExceeded, "a password cannot exceed {} bytes",
                       kMaxPasswordLength);
+  }
+  if (statement.password && is_md5_verifier(*statement.password)) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "an MD5 verifier is not supported; set the password itself, or its "
+                      "SCRAM-SHA-256 verifier");
   }
   if (statement.password)
     user.scram_verifier =
@@ -334,6 +346,11 @@ Task<Status> execute(Environment& environment, const DefineUser& statement) {
   if (has_memberships && !statement.is_new)
     co_return make_error(ErrorCode::kSyntaxError,
                          "ALTER ROLE cannot change memberships; use GRANT");
+  if (statement.has_superuser_option && statement.is_superuser != true) {
+    co_return make_error(ErrorCode::kFeatureNotSupported,
+                         "the role options CREATEDB, CREATEROLE, REPLICATION and BYPASSRLS are "
+                         "supported only together with SUPERUSER");
+  }
   const bool changes_only_own_password =
       is_own_role && !statement.is_superuser && !statement.can_login && !statement.inherits;
   if (changes_only_own_password && !environment.context.authorization->is_superuser)

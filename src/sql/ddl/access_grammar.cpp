@@ -40,10 +40,8 @@ constexpr auto user_attribute =
     ("in role|in group"_k >> comma_separated(user_name[append(&DefineUser::roles)])) |
     ("role|user"_k >> comma_separated(user_name[append(&DefineUser::members)])) |
     "nocreatedb|nocreaterole|noreplication|nobypassrls"_k |
-    unsupported(
-        "createdb|createrole|replication|bypassrls|connection limit|valid until|admin|rename to|in "
-        "database",
-        "the role option {}");
+    "createdb|createrole|replication|bypassrls"_k[store(&DefineUser::has_superuser_option, true)] |
+    unsupported("connection limit|valid until|admin|rename to|in database", "the role option {}");
 
 constexpr auto define_user =
     build<DefineUser>((("create"_k[store(&DefineUser::is_new, true)] >>

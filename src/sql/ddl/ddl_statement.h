@@ -423,6 +423,8 @@ struct DefineUser {
   std::optional<bool> is_superuser;
   std::optional<bool> can_login;
   std::optional<bool> inherits;
+  /// CREATEDB, CREATEROLE, REPLICATION or BYPASSRLS, which add nothing to SUPERUSER.
+  bool has_superuser_option = false;
   /// IN ROLE and ROLE.
   std::vector<std::string> roles;
   std::vector<std::string> members;

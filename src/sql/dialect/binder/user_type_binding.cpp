@@ -43,7 +43,8 @@ Bound check_domain_value(Binder& binder, Bound value, const UserType& domain) {
           binder, ".check_domain",
           {bind_condition(syntax, scope, Clause::kWhere, "CHECK"),
            binder.create_constant(kIntegerType, std::int64_t{std::to_underlying(check.error.code)}),
-           binder.create_constant(kTextType, check.error.message)});
+           binder.create_constant(kTextType, check.error.message),
+           binder.create_constant(kTextType, check.error.subject->constraint)});
       branches.insert(branches.end(), {is_violated, binder.create_constant(operand->type, Null())});
     }
     branches.push_back(operand);

@@ -13,7 +13,8 @@ std::string select_from_accessible(std::string_view columns, std::string_view jo
   return fmt::format(R"(
       SELECT {} FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace {}
       WHERE c.relkind NOT IN ('i', 'I', 'S') AND has_table_privilege(
-        CASE WHEN n.nspname IS NOT NULL THEN c.oid END, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE'))",
+        CASE WHEN n.nspname IS NOT NULL THEN c.oid END,
+        'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES'))",
                      columns, joins);
 }
 
@@ -160,7 +161,12 @@ std::vector<SystemView> declare_derived_views() {
               {}, coalesce(conbin, substr(pg_get_constraintdef(k.oid), 10) || ' IS NOT NULL')::varchar
               AS check_clause)",
                                     kConstraintName),
-                        "JOIN pg_constraint k ON conrelid = c.oid AND contype IN ('c', 'n')")),
+                        "JOIN pg_constraint k ON conrelid = c.oid AND contype IN ('c', 'n')") +
+                        fmt::format(R"(
+              UNION ALL SELECT {}, conbin::varchar FROM pg_constraint
+              JOIN pg_namespace n ON n.oid = connamespace JOIN pg_type t ON t.oid = contypid
+              WHERE pg_has_role(typowner, 'USAGE'))",
+                                    kConstraintName)),
       declare_query({"information_schema", "views"}, R"(
           SELECT table_catalog, table_schema, table_name, definition::varchar AS view_definition,
                  'NONE'::varchar AS check_option, 'NO'::varchar AS is_updatable, is_insertable_into
