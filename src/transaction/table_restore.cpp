@@ -80,13 +80,15 @@ bool is_recomputed(const ColumnDefinition& column, TableId table, const TableSta
                                ? std::ranges::find(columns, column.id, &ColumnDefinition::id)
                                : std::ranges::find(columns, column.name, &ColumnDefinition::name);
   if (past_column == columns.end()) {
-    // A rewrite converts the initial value of a later column, or else leaves NULL. A column that
-    // has replaced one of its name stands for that one's values.
+    // A rewrite converts the initial value of a later column, or else leaves NULL, as does a
+    // default without one value. A column that has replaced one of its name stands for that one's
+    // values.
     return (column.rewrite_id != 0 && is_null(column.initial_value)) ||
            past.version->definition->find_column_index(column.name).has_value();
   }
   // `check_same_columns` compares generation expressions, and the types of an unrelated table.
-  if (column.is_generated() || (!is_same_table && column.rewrite_id == 0)) return false;
+  if (column.is_generated() || (!is_same_table && get_rewrite_id(column, table) == table.value))
+    return false;
   return get_rewrite_id(column, table) != get_rewrite_id(*past_column, past.entry.id);
 }
 

@@ -69,6 +69,34 @@ def test_partition_from_before_a_rewrite_is_refused(writer, change):
             writer.execute(f"RESTORE TABLE lines PARTITION p1 {later}")
 
 
+@pytest.mark.parametrize(
+    "column",
+    [
+        "uuid DEFAULT gen_random_uuid()",
+        "text DEFAULT repeat('x', 2000)",
+        "serial; ALTER TABLE lines ALTER token DROP NOT NULL",
+    ],
+)
+def test_partition_from_before_a_default_without_one_value_is_refused(writer, column):
+    create_lines = CREATE_LINES.format("int")
+    past = commit(writer, create_lines)
+    add_token = f"TRUNCATE lines; ALTER TABLE lines ADD token {column}"
+    later = commit(writer, f"{add_token}; INSERT INTO lines (month) VALUES (1)")
+    with expect_error("42804"):
+        writer.execute(f"RESTORE TABLE lines PARTITION p1 {past}")
+    for change in ("TRUNCATE lines", f"DROP TABLE lines; {create_lines}; {add_token}"):
+        writer.execute(f"{change}; RESTORE TABLE lines PARTITION p1 {later}")
+        assert fetch_value(writer, "SELECT count(token) FROM lines") == 1
+
+
+def test_partition_gets_the_constant_default_of_a_later_column(writer):
+    past = commit(writer, CREATE_LINES.format("int"))
+    writer.execute("TRUNCATE lines; ALTER TABLE lines ADD tax int DEFAULT 7, ADD note text")
+    writer.execute("ALTER TABLE lines ADD remark text DEFAULT NULL")
+    writer.execute(f"RESTORE TABLE lines PARTITION p1 {past}")
+    assert writer.execute("SELECT tax, note, remark FROM lines").fetchall() == [(7, None, None)] * 2
+
+
 def test_partition_is_restored_across_changes_that_keep_the_values(writer):
     writer.execute(CREATE_LINES.format("int"))
     past = commit(writer, "ALTER TABLE lines ALTER id TYPE bigint")

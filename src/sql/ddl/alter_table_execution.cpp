@@ -162,8 +162,9 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const A
   CO_ASSIGN_OR_RETURN(ColumnDefinition column, co_await make_column(environment, action.column));
   const bool is_new = !editor.get_definition().find_column_index(column.name);
   const bool has_sequence = !action.column.sequences.empty();
-  if (is_new && (has_sequence || is_volatile_expression(column.default_expression)) &&
-      editor.has_rows()) {
+  const bool is_volatile = has_sequence || is_volatile_expression(column.default_expression);
+  const bool has_initial_value = !is_null(column.initial_value);
+  if (is_new && is_volatile && editor.has_rows()) {
     co_return make_error(
         ErrorCode::kFeatureNotSupported,
         "adding column \"{}\" with a volatile DEFAULT to a table with rows is not supported",
@@ -177,6 +178,10 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const A
   CO_RETURN_IF_ERROR(skip_error(environment, editor.add_column(std::move(column)),
                                 ErrorCode::kDuplicateColumn, action.if_not_exists));
   if (!is_new) co_return Status();
+  CO_ASSIGN_OR_RETURN(ColumnDefinition* const added, editor.find_column(action.column.name));
+  // The rows of former versions have no value for a volatile or long default.
+  if (is_volatile || (has_initial_value && is_null(added->initial_value)))
+    added->rewrite_id = editor.get_id().value;
   if (is_generated)
     CO_RETURN_IF_ERROR(co_await set_generation(environment, editor, action.column.name,
                                                action.column.generation_expressions[0]));
