@@ -1,6 +1,6 @@
 # Y402: A JSON expansion with a join condition ignores the guard in WHERE
 
-- State: partly fixed
+- State: fixed
 - Test: `tests/cluster/test_function_rows.py::test_conditions_on_a_table_guard_the_expansion_of_its_documents`
 
 **Found by** a model-run test.
@@ -13,4 +13,5 @@ with 53200 for a large document.
 **Fix.** An inner join expands the document in a select list too, and then applies its condition. Where the lateral join
 remains, the printer filters its left input with the terms of `WHERE` that read only that input.
 
-**Cost.** A `LEFT JOIN` with a condition and a `LATERAL` subquery still need a copy of the document for each element.
+**Cost.** A `LEFT JOIN` with a condition and a `LATERAL` subquery still need a copy of the document for each element,
+as the forms that J405 lists do.

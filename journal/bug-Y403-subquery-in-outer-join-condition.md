@@ -12,4 +12,5 @@ or if all other terms compare a value of one input with a value of the other.
 
 **Fix.** The printer applies that rule to the whole condition, and otherwise filters the right input in a lateral subquery.
 
-**Cost.** None.
+**Cost.** None. `MERGE` has no lateral form, so each of its terms on one input becomes a comparison with a true value of
+the other. It still refuses a subquery beside a term such as `a.x + b.x > 0`.

@@ -135,3 +135,14 @@ def test_change_expands_only_the_documents_of_its_target_rows(connections, chang
     for connection in connections:
         with connection.transaction(force_rollback=True):
             assert connection.execute(query).rowcount == 1
+
+
+@pytest.mark.parametrize(
+    "change", ["UPDATE batches b SET numbers = NULL FROM", "DELETE FROM batches b USING"]
+)
+def test_change_guards_the_expansion_within_a_join(connections, change):
+    query = f"""{change} notes n CROSS JOIN jsonb_array_elements(n.body) e
+        WHERE jsonb_typeof(n.body) = 'array' AND n.id = b.id AND e = '3'"""
+    for connection in connections:
+        with connection.transaction(force_rollback=True):
+            assert connection.execute(query).rowcount == 1

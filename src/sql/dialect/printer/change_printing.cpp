@@ -140,7 +140,8 @@ class ChangePrinter {
 
   void print_update_or_delete() {
     source_sql_ = print_target();
-    if (!change_.from.empty()) source_sql_ += ", " + print_from(change_.from, printer_);
+    if (!change_.from.empty())
+      source_sql_ += ", " + print_from(change_.from, printer_, change_.where);
     source_sql_ += print_condition("WHERE", change_.where, printer_);
     if (!change_.from.empty()) {
       // The writer skips repetitions too, but this spares the later steps a copy for each match.
@@ -296,6 +297,47 @@ class ChangePrinter {
     if (changes_key) check_inserted_keys();
   }
 
+  /// Returns whether `term` reads the source of MERGE, and whether it reads the target.
+  std::pair<bool, bool> find_read_inputs(Bound term) const {
+    std::pair<bool, bool> inputs;
+    visit_columns(*term, [&](Bound column) {
+      (column->source == change_.target->source ? inputs.second : inputs.first) = true;
+    });
+    return inputs;
+  }
+
+  /// An outer join of DuckDB accepts a subquery in a term that filters an input without unmatched
+  /// rows, or if each other term compares a value of one input with a value of the other. So the
+  /// terms on one input become a comparison with `has_source` or `has_target`, which are true.
+  std::string print_merge_condition(std::string_view has_source, bool keeps_source,
+                                    bool keeps_target) {
+    const auto is_join_term = [&](Bound term) {
+      const auto [reads_source, reads_target] = find_read_inputs(term);
+      return reads_source == reads_target || (reads_source ? keeps_source : keeps_target);
+    };
+    const std::span<const Bound> terms = get_conjuncts(change_.where);
+    if ((!keeps_source && !keeps_target) || std::ranges::none_of(terms, [&](Bound term) {
+          return term->flags.has_subquery && is_join_term(term);
+        }))
+      return print_condition("ON", change_.where, printer_);
+    const std::string has_target = fmt::format("({} IS NOT NULL)", row_id_[0].sql);
+    std::string sql;
+    std::string source_terms;
+    std::string target_terms;
+    for (const Bound term : terms) {
+      const auto [reads_source, reads_target] = find_read_inputs(term);
+      std::string& destination = !is_join_term(term) || (reads_source && reads_target) ? sql
+                                 : reads_target ? target_terms
+                                                : source_terms;
+      destination += " AND " + print_expression(term, printer_).sql;
+    }
+    if (!source_terms.empty())
+      sql += fmt::format(" AND ({}{}) = {}", has_source, source_terms, has_target);
+    if (!target_terms.empty())
+      sql += fmt::format(" AND ({}{}) = {}", has_target, target_terms, has_source);
+    return " ON" + sql.substr(std::string_view(" AND").size());
+  }
+
   /// Joins the source with the target, and sets `choice_` to the index of each row's action, or to
   /// NULL if that changes nothing.
   void choose_merge_actions() {
@@ -311,7 +353,8 @@ class ChangePrinter {
     // Its column is NULL where a row of the target has no source row.
     const PrintedSource marker = make_source({"SELECT true", {{"", kBooleanType}}}, printer_);
     source_sql_ = fmt::format("{} {} JOIN ({} CROSS JOIN {}){}", target, kind, source, marker.sql,
-                              print_condition("ON", change_.where, printer_));
+                              print_merge_condition(marker.columns[0].sql, keeps_source,
+                                                    has_action(MergeMatch::kTargetOnly)));
     std::string branches;
     for (const auto& [index, action] : std::views::enumerate(change_.actions)) {
       branches +=
