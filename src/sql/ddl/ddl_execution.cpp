@@ -10,9 +10,22 @@
 #include "sql/query/name_resolution.h"
 #include "sql/query/partition_tables.h"
 #include "sql/query/privileges.h"
+#include "sql/query/sequence_access.h"
 #include "sql/query/table_locking.h"
 
 namespace fenceline::ddl {
+namespace {
+
+Task<Status> execute_restore(Environment& environment, const RestoreTable& statement) {
+  Transaction& transaction = environment.get_transaction();
+  const std::set<std::string> earlier_ids = list_counter_ids(transaction);
+  CO_RETURN_IF_ERROR(co_await execute(environment, statement));
+  const SessionSequences& sequences = *environment.context.sequences;
+  co_return sequences.get_replaced_counters()->restored_counters.record_restore(
+      transaction, *sequences.find_allocator(), *environment.context.catalog, earlier_ids);
+}
+
+}  // namespace
 
 Status Environment::skip_if(bool is_skipped, std::unexpected<Error> error) {
   if (!is_skipped) return error;
@@ -68,9 +81,10 @@ TableEditor Environment::make_editor(const TableState& table) const {
 Task<Status> execute_statement(Environment& environment, const Statement& statement) {
   StatementContext& context = environment.context;
   const bool was_superuser = context.authorization->is_superuser;
-  const auto start_execution =
-      absl::Overload{[](const CreateTableAs&) -> Task<Status> { std::unreachable(); },
-                     [&](const auto& alternative) { return execute(environment, alternative); }};
+  const auto start_execution = absl::Overload{
+      [](const CreateTableAs&) -> Task<Status> { std::unreachable(); },
+      [&](const RestoreTable& restore) { return execute_restore(environment, restore); },
+      [&](const auto& alternative) { return execute(environment, alternative); }};
   environment.get_transaction().take_replaced_tables();
   CO_RETURN_IF_ERROR(co_await std::visit(start_execution, statement));
   CO_RETURN_IF_ERROR(co_await enforce_view_dependencies(environment, statement));

@@ -30,6 +30,7 @@ void ReplacedCounters::record_alteration(const std::string& former_id,
   const std::scoped_lock lock(mutex_);
   Replacement replacement{former_id, sequence.definition};
   std::vector<Replacement>& replacements = replacements_[sequence.id];
+  if (is_copy) restored_counters.record_copy(former_id, sequence.definition.counter_id);
   if (is_copy && !replacements.empty()) replacement.origin = replacements.back().origin;
   replacements.push_back(std::move(replacement));
 }

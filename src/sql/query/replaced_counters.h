@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "sql/query/restored_counters.h"
 #include "sql/query/sequence_allocator.h"
 
 namespace fenceline {
@@ -41,6 +42,8 @@ class ReplacedCounters {
   /// The statements and cursors with sequence calls that have started and are not closed. A cursor
   /// computes ahead, so the position of its counter cannot be copied.
   std::atomic<std::size_t> open_query_count = 0;
+  /// For the session's thread.
+  RestoredCounters restored_counters;
 
  private:
   struct Replacement {

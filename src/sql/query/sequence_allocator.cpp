@@ -15,6 +15,10 @@ constexpr std::int64_t kRangeFactor = 8;
 constexpr std::int64_t kMinRangeCount = 4096;
 constexpr std::int64_t kMaxRangeSize = 1 << 23;
 
+bool has_reached(const SequenceDefinition& sequence, std::int64_t value, Int128 limit) {
+  return sequence.increment > 0 ? value >= limit : value <= limit;
+}
+
 }  // namespace
 
 SequenceAllocator::Counter& SequenceAllocator::get_counter(const SequenceDefinition& sequence) {
@@ -22,6 +26,7 @@ SequenceAllocator::Counter& SequenceAllocator::get_counter(const SequenceDefinit
   if (const Epoch epoch = validator_.get_log_epoch();
       std::exchange(counter.epoch, epoch) != epoch) {
     counter.stored.reset();
+    counter.is_generated = false;
     counter.available_count = 0;
   }
   return counter;
@@ -59,7 +64,15 @@ std::variant<std::int64_t, SequenceAllocator::PendingWrite> SequenceAllocator::t
   const Result<SequenceRange> next =
       compute_next_range(sequence.definition, sequence.name, counter.position, 1);
   FENCELINE_ASSERT(next.has_value());
+  if (counter.limit && has_reached(sequence.definition, next->end.value, *counter.limit)) {
+    PendingWrite failure;
+    failure.set(make_error(ErrorCode::kSerializationFailure,
+                           "a concurrent RESTORE has replaced sequence \"{}\"; retry the statement",
+                           sequence.name));
+    return failure;
+  }
   counter.position = next->end;
+  counter.is_generated = true;
   --counter.available_count;
   FENCELINE_ASSERT(counter.available_count > 0 || counter.position == counter.stored);
   return counter.position.value;
@@ -72,6 +85,7 @@ std::pair<SequenceAllocator::PendingWrite, bool> SequenceAllocator::set_position
   if (counter.write) return {*counter.write, false};
   // Also after a failure: the commit may still appear, and store a position before these values.
   counter.available_count = 0;
+  counter.is_generated = false;
   counter.range_size = kMinRangeSize / kRangeFactor;
   start_write(counter, sequence, position);
   return {*counter.write, true};
@@ -83,6 +97,30 @@ std::optional<SequencePosition> SequenceAllocator::find_position(
   if (!counters_.contains(sequence.counter_id)) return std::nullopt;
   const Counter& counter = get_counter(sequence);
   return counter.stored ? std::optional(counter.position) : std::nullopt;
+}
+
+Int128 SequenceAllocator::find_unused_value(const Counter& counter, std::int64_t value) {
+  if (!counter.stored || !counter.is_generated ||
+      !has_reached(counter.definition, counter.position.value, value))
+    return value;
+  return Int128{counter.stored->value} + counter.definition.increment;
+}
+
+Int128 SequenceAllocator::find_unused_value(const SequenceDefinition& sequence,
+                                            std::int64_t value) {
+  const std::scoped_lock lock(mutex_);
+  return find_unused_value(get_counter(sequence), value);
+}
+
+Int128 SequenceAllocator::limit_counter(const SequenceDefinition& sequence, std::int64_t value) {
+  const std::scoped_lock lock(mutex_);
+  Counter& counter = get_counter(sequence);
+  return counter.limit.emplace(find_unused_value(counter, value));
+}
+
+void SequenceAllocator::remove_limit(const SequenceDefinition& sequence) {
+  const std::scoped_lock lock(mutex_);
+  get_counter(sequence).limit.reset();
 }
 
 void SequenceAllocator::start_write(Counter& counter, const NamedSequence& sequence,

@@ -46,6 +46,14 @@ class SequenceAllocator {
   /// Returns nothing unless this server has used the counter since the last takeover.
   std::optional<SequencePosition> find_position(const SequenceDefinition& sequence);
 
+  /// Returns `value` if the last result of `take_value` precedes it, and otherwise the first value
+  /// after the reserved range.
+  Int128 find_unused_value(const SequenceDefinition& sequence, std::int64_t value);
+  /// The same. Until `remove_limit`, `take_value` fails with kSerializationFailure instead of
+  /// returning the result or a later value.
+  Int128 limit_counter(const SequenceDefinition& sequence, std::int64_t value);
+  void remove_limit(const SequenceDefinition& sequence);
+
  private:
   static constexpr std::int64_t kMinRangeSize = 32;
 
@@ -61,7 +69,12 @@ class SequenceAllocator {
     TimePoint reservation_time;
     bool has_failed = false;
     std::optional<PendingWrite> write;
+    /// Whether `position` is a result of `take_value`.
+    bool is_generated = false;
+    std::optional<Int128> limit;
   };
+
+  static Int128 find_unused_value(const Counter& counter, std::int64_t value);
 
   /// These three require `mutex_`.
   Counter& get_counter(const SequenceDefinition& sequence);

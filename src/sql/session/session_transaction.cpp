@@ -236,6 +236,10 @@ Task<Status> SessionTransaction::commit() {
     status = make_error(ErrorCode::kSerializationFailure,
                         "the session lost its advisory locks; retry the transaction");
   }
+  const auto counters = writer_ ? sequences_.get_replaced_counters() : nullptr;
+  if (status && writer_)
+    status =
+        counters->restored_counters.limit_former_counters(*writer_, *sequences_.find_allocator());
   if (status && writer_) {
     if (backend_) backend_->begin_commit();
     const Result<Lsn> lsn = co_await commit_writer();
@@ -243,6 +247,7 @@ Task<Status> SessionTransaction::commit() {
     if (lsn) last_commit_lsn_ = *lsn;
     if (!lsn) status = std::unexpected(lsn.error());
   }
+  if (!status && counters) counters->restored_counters.remove_limits(*sequences_.find_allocator());
   end(status.has_value());
   co_return status;
 }

@@ -1,0 +1,75 @@
+"""RESTORE repeats no value that another session takes before or after its commit."""
+
+import uuid
+
+import pytest
+from support.compared_sessions import fetch_value
+from support.statements import expect_error
+
+# What precedes the transaction, and what precedes RESTORE within it.
+DAMAGES = {
+    "truncated": ("TRUNCATE t RESTART IDENTITY", "SELECT 1"),
+    "dropped": ("SELECT 1", "DROP TABLE t"),
+}
+
+
+@pytest.fixture(params=DAMAGES)
+def sessions(cluster, request):
+    """The first session has restored `t`, and has not committed."""
+    schema = f"test_{uuid.uuid4().hex}"
+    options = f"-c search_path={schema}"
+    with cluster.connect(options=options) as restorer, cluster.connect(options=options) as other:
+        restorer.execute(f"CREATE SCHEMA {schema}; CREATE TABLE t (id serial PRIMARY KEY, n int)")
+        restorer.execute("INSERT INTO t (n) SELECT generate_series(1, 100)")
+        lsn = fetch_value(restorer, "SELECT fenceline_commit_lsn()")
+        damage, first_statement = DAMAGES[request.param]
+        restorer.execute(damage)
+        restorer.execute(
+            f"BEGIN; {first_statement}; RESTORE TABLE t FOR SYSTEM_VERSION AS OF {lsn}"
+        )
+        yield restorer, other
+
+
+def take_values(connection, count=5000):
+    query = f"SELECT nextval('t_id_seq') FROM generate_series(1, {count})"
+    return [row[0] for row in connection.execute(query)]
+
+
+@pytest.mark.parametrize("step", ["SELECT 1", "ALTER SEQUENCE t_id_seq CACHE 5"])
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+def test_restored_sequence_follows_the_values_of_other_sessions(sessions, step, ending):
+    restorer, other = sessions
+    restorer.execute(step)
+    values = take_values(other)
+    restorer.execute(ending)
+    assert min(take_values(other)) > max(values)
+
+
+def test_commit_fails_if_both_sessions_have_taken_a_value(sessions):
+    restorer, other = sessions
+    [value] = take_values(restorer, 1)
+    values = take_values(other)
+    assert value in values
+    with expect_error("40001"):
+        restorer.execute("COMMIT")
+    assert min(take_values(other)) > max(values)
+
+
+def test_transaction_can_use_its_restored_sequence(sessions):
+    restorer, other = sessions
+    values = take_values(restorer)
+    restorer.execute("COMMIT")
+    assert min(take_values(other)) > max(values)
+
+
+def test_cursor_that_precedes_the_commit_cannot_reach_the_restored_values(sessions):
+    restorer, other = sessions
+    other.execute(
+        """BEGIN;
+        DECLARE c CURSOR FOR SELECT nextval('t_id_seq') FROM generate_series(1, 20000000);
+        FETCH 1 FROM c"""
+    )
+    restorer.execute("COMMIT")
+    with expect_error("40001"):
+        other.execute("MOVE ALL IN c")
+    other.execute("ROLLBACK")
