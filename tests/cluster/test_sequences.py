@@ -1,5 +1,6 @@
 """What PostgreSQL cannot show of sequences. statement_scripts/sequences.sql compares the rest."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from support.statements import copy_in, expect_error
@@ -143,3 +144,40 @@ def test_no_call_runs_for_a_row_beyond_the_limit(cluster):
             with expect_error("0A000"):
                 connection.execute(query)
         assert connection.execute("SELECT nextval('limited')").fetchone() == (1,)
+
+
+def test_sessions_with_different_options_share_the_reserved_range(cluster):
+    with cluster.connect() as migration, cluster.connect() as other:
+        migration.execute("CREATE SEQUENCE bounded")
+        first_lsn = fetch_lsn(migration)
+        migration.execute("BEGIN; ALTER SEQUENCE bounded MAXVALUE 999999999999")
+        values = [fetch_values(session, "bounded", 1)[0] for session in (migration, other) * 100]
+        migration.execute("COMMIT")
+        assert values == list(range(1, 201))
+        # One commit for each 16 values is the most that the smallest range needs.
+        assert fetch_lsn(migration) - first_lsn <= 40
+
+
+def test_widened_sequence_ignores_the_errors_of_other_sessions(cluster):
+    is_finished = threading.Event()
+
+    def repeat_failing_call():
+        with cluster.connect() as session:
+            while not is_finished.is_set():
+                with expect_error("2200H"):
+                    fetch_values(session, "exhausted", 1)
+
+    with cluster.connect() as migration, ThreadPoolExecutor(4) as pool:
+        migration.execute(
+            "CREATE SEQUENCE exhausted AS int; SELECT setval('exhausted', 2147483647)"
+        )
+        clients = [pool.submit(repeat_failing_call) for _ in range(4)]
+        try:
+            for index in range(50):
+                with migration.transaction(force_rollback=True):
+                    migration.execute("ALTER SEQUENCE exhausted AS bigint")
+                    assert fetch_values(migration, "exhausted", 1) == [2147483648 + index]
+        finally:
+            is_finished.set()
+        for client in clients:
+            client.result()

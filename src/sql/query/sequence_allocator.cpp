@@ -45,17 +45,32 @@ void SequenceAllocator::adapt_range_size(Counter& counter) {
   counter.range_size = std::max(size, kMinRangeSize);
 }
 
+bool SequenceAllocator::can_share_value(const Counter& counter,
+                                        const SequenceDefinition& sequence) {
+  // A stored position beyond the bounds would exhaust `sequence` at the next takeover.
+  if (counter.available_count == 0 || counter.stored.value().value < sequence.minimum ||
+      counter.stored.value().value > sequence.maximum)
+    return false;
+  const Result<SequenceRange> reserved =
+      compute_next_range(counter.definition, "", counter.position, 1);
+  const Result<SequenceRange> next = compute_next_range(sequence, "", counter.position, 1);
+  return reserved && next && reserved->end == next->end;
+}
+
 std::variant<std::int64_t, SequenceAllocator::PendingWrite> SequenceAllocator::take_value(
     const NamedSequence& sequence) {
   const std::scoped_lock lock(mutex_);
   Counter& counter = get_counter(sequence.definition);
-  if (counter.definition != sequence.definition) {
-    if (counter.write) return *counter.write;
+  // An open ALTER SEQUENCE, or a statement that began before its commit, has another definition.
+  const bool shares_range =
+      counter.definition != sequence.definition && can_share_value(counter, sequence.definition);
+  if (counter.definition != sequence.definition && !shares_range) {
+    if (counter.write) return counter.write_end;
     counter.definition = sequence.definition;
     counter.available_count = 0;
   }
   const bool needs_range =
-      counter.available_count <= (counter.has_failed ? 0 : counter.range_size / 2);
+      !shares_range && counter.available_count <= (counter.has_failed ? 0 : counter.range_size / 2);
   if (needs_range && !counter.write) {
     adapt_range_size(counter);
     start_write(counter, sequence, std::nullopt);
@@ -126,6 +141,7 @@ void SequenceAllocator::remove_limit(const SequenceDefinition& sequence) {
 void SequenceAllocator::start_write(Counter& counter, const NamedSequence& sequence,
                                     std::optional<SequencePosition> position) {
   counter.write.emplace();
+  counter.write_end = {};
   spawn_task(executor_, run_write(counter, sequence, position));
 }
 
@@ -147,6 +163,7 @@ Task<> SequenceAllocator::run_write(Counter initial, NamedSequence sequence,
     counter.write.reset();
   }
   initial.write->set(std::move(status));
+  initial.write_end.set({});
 }
 
 Task<Status> SequenceAllocator::commit_write(const Counter& initial, const NamedSequence& sequence,

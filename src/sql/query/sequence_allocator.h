@@ -69,11 +69,15 @@ class SequenceAllocator {
     TimePoint reservation_time;
     bool has_failed = false;
     std::optional<PendingWrite> write;
+    /// Succeeds when `write` ends, for the callers that its error does not concern.
+    PendingWrite write_end;
     /// Whether `position` is a result of `take_value`.
     bool is_generated = false;
     std::optional<Int128> limit;
   };
 
+  /// Whether the next reserved value of `counter` is also the next one under `sequence`.
+  static bool can_share_value(const Counter& counter, const SequenceDefinition& sequence);
   static Int128 find_unused_value(const Counter& counter, std::int64_t value);
 
   /// These three require `mutex_`.
