@@ -1,6 +1,6 @@
 # F011: The pool simulator's check of the request limit was too loose
 
-- State: partly fixed
+- State: fixed
 - Test: `tests/unit/pool_simulator/simulation_test.cpp::detects_a_server_without_admission_control`, and the other `detects_` tests of the quota
 
 **Found by** a model-run review of `8a7b04e7`.
@@ -28,8 +28,9 @@ The product passed 200 seeds with the last rule in each, without a change.
 **Failed attempt.** A first rule for the last row allowed no second above the limit. 5 of 40 seeds sent 414 to 416 requests of 400, because the shares grow
 between two 503s by design, within the store's burst.
 
-**What the rules leave open.** A server without contact to the primary may send lookups at the whole limit until the store throttles it, as the manual promises. A read during which the store
-throttled has the timeout of a faulty store.
-A model-run review therefore rated the check stricter than after `8a7b04e7`, but less strict than before it.
+**What the rules leave open.** A server without contact to the primary may send lookups at the whole limit until the store throttles it, as the manual promises.
+
+**The timeout of a read.** At first, a 503 for any request gave each concurrent read the 11.5 s of a faulty store. Now only a 503 for the read's own block extends its 2 s, by the 1.3 s of one retry.
+The product passed 400 seeds. Without any extension, seed 21 fails with a read of 2,014 ms.
 
 **Cost.** None in the product. A quarter of the seeds simulate 5 s more.

@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "pool_simulator/scenario.h"
 #include "simulator/scheduler.h"
@@ -57,6 +58,8 @@ struct Environment {
   StoreLimit store_limit;
   /// Counts only the requests of servers that are in contact with the primary.
   StoreLimit accounted_limit;
+  /// By key, the times at which the store has throttled a request.
+  std::map<std::string, std::vector<TimePoint>> throttling_times;
   /// By peer address, for the last process at each. Tells it that its report has arrived.
   std::map<std::string, std::function<void()>> report_observers;
   simulator::Statistics statistics;

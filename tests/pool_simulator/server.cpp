@@ -15,6 +15,8 @@ constexpr Duration kTickInterval = 100ms;
 /// A wait for quota and two attempts of a healthy store, on the owner and then on the reader. It is
 /// below the owner timeout, which would end a cycle of waits or the wait for a silent owner.
 constexpr Duration kMaxUndelayedReadTime = 2s;
+/// What one 503 for the read's own block adds: its latency, the back-off and a wait for quota.
+constexpr Duration kMaxRetryTime = 90ms + 1s + 200ms;
 /// The owner timeout, and the store timeout for each of two attempts.
 constexpr Duration kMaxLookupTime = 3s + 2 * 4s + 500ms;
 /// Each attempt may also wait for quota.
@@ -107,7 +109,6 @@ Task<> Server::check_read(std::uint32_t block_index, RequestClass request_class)
   const StoredObject block = make_block(block_index);
   const RequestOptions options{request_class};
   const TimePoint start_time = Clock::now();
-  const std::uint64_t throttled_count = environment_.statistics["throttled_requests"];
   // Half of the reads have the owner evaluate a slice.
   const std::size_t request_index = environment_.scheduler.draw_index(4);
   const std::string request = request_index < 2 ? std::to_string(block_index) : "";
@@ -138,11 +139,16 @@ Task<> Server::check_read(std::uint32_t block_index, RequestClass request_class)
   if (!bytes && bytes.error().code != ErrorCode::kSerializationFailure && !skips_cache) {
     environment_.report_violation("error is not retryable: " + description);
   }
-  const bool is_store_delayed = environment_.scenario.faults.can_delay_store() ||
-                                environment_.statistics["throttled_requests"] > throttled_count;
-  const Duration timeout = request_class == RequestClass::kScan ? kMaxScanTime
-                           : is_store_delayed                   ? kMaxLookupTime
-                                                                : kMaxUndelayedReadTime;
+  // The read can share an earlier one, which is then in its back-off.
+  const auto retry_count =
+      std::ranges::count_if(environment_.throttling_times[format_object_key(block.reference.id)],
+                            [&](TimePoint time) { return time + kMaxRetryTime >= start_time; });
+  const bool is_store_delayed = environment_.scenario.faults.can_delay_store();
+  const Duration timeout =
+      request_class == RequestClass::kScan ? kMaxScanTime
+      : is_store_delayed
+          ? kMaxLookupTime
+          : std::min(kMaxUndelayedReadTime + retry_count * kMaxRetryTime, kMaxLookupTime);
   if (duration > timeout) environment_.report_violation("read timeout: " + description);
 }
 

@@ -30,6 +30,7 @@ class StoreClient::Transport final : public HttpTransport {
     const bool is_throttled =
         Clock::now() >= client_.isolation_end_time_ && !environment.store_limit.admit_request();
     environment.statistics["throttled_requests"] += is_throttled ? 1 : 0;
+    if (is_throttled) environment.throttling_times[request.url].push_back(Clock::now());
     const Duration latency = scheduler.draw_chance(faults.store_stall_rate)
                                  ? scheduler.draw_duration(kStallDuration)
                                  : kMinLatency + scheduler.draw_duration(kMaxExtraLatency);
