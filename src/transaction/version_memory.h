@@ -8,7 +8,8 @@
 
 namespace fenceline {
 
-/// Counts the committed versions that one transaction keeps, which the cache can evict meanwhile.
+/// Counts the committed versions that a transaction or a cursor keeps, which the cache can evict
+/// meanwhile.
 ///
 /// Transactions and successive versions share definitions and pages. Each of those counts once in
 /// the process, for the user whose transaction kept it first, until the last one has released it.

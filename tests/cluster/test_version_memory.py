@@ -54,6 +54,28 @@ def test_versions_of_different_transactions_add_up(begin_transaction):
     assert index > 8
 
 
+@pytest.mark.parametrize("options", ["", "WITH HOLD"])
+@pytest.mark.parametrize("has_written", [False, True])
+def test_versions_of_open_cursors_add_up(begin_transaction, options, has_written):
+    def open_cursor(name, indexes):
+        tables = " UNION ALL ".join(f"TABLE t{index}" for index in indexes)
+        connection.execute(
+            f"""DECLARE {name} CURSOR {options} FOR
+            SELECT n::text FROM generate_series(1, 1000000) n UNION ALL {tables}"""
+        )
+        connection.execute(f"FETCH {name}")
+
+    connection = begin_transaction()
+    if has_written:
+        connection.execute("CREATE TABLE written (id int)")
+    open_cursor("initial", range(7))
+    open_cursor("same", range(7))
+    connection.execute("CLOSE ALL")
+    open_cursor("other", range(7, 14))
+    with expect_error("53200"):
+        open_cursor("initial", range(7))
+
+
 def test_shared_version_counts_once_until_its_last_transaction_ends(cluster, begin_transaction):
     writers = [begin_transaction() for _ in range(30)]
     for writer in writers:

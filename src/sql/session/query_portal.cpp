@@ -6,6 +6,7 @@
 #include <array>
 #include <ranges>
 
+#include "common/inactive_memory_scope.h"
 #include "sql/dialect/foreign_keys/reference_enforcement.h"
 #include "sql/query/authorization.h"
 #include "sql/query/name_resolution.h"
@@ -89,6 +90,7 @@ Task<Result<std::optional<RowBatch>>> QueryPortal::fetch_batch(std::size_t max_r
     if (!status) status = co_await restart_after_refusal(std::move(status));
     context_.transaction = nullptr;
     CO_RETURN_IF_ERROR(std::move(status));
+    if (is_named && pending_rows_) CO_RETURN_IF_ERROR(co_await keep_read_versions());
     memory_.forbid_restart();
   } else if (!pending_rows_ && !buffered_batches_.empty()) {
     buffered_size_ -= buffered_batches_.front().get_memory_size();
@@ -143,9 +145,24 @@ std::size_t QueryPortal::get_retained_size() const {
   return buffered_size_ + (keeps_rows ? pending_rows_->get_memory_size() : 0);
 }
 
+Task<Status> QueryPortal::keep_read_versions() {
+  if (!stream_ || !kept_versions_.empty()) co_return Status();
+  const InactiveMemoryScope scope(context_.memory);
+  VersionMemory version_memory(&context_.memory->get_user(), *context_.interruption);
+  for (const TableDependency& table : plan_->get_table_dependencies()) {
+    const TableEntry* entry = find_table(context_, table.name);
+    if (auto version = entry != nullptr ? find_loaded_version(context_, *entry) : nullptr) {
+      CO_ASSIGN_OR_RETURN(version, co_await version_memory.keep_version(version));
+      kept_versions_.push_back(std::move(version));
+    }
+  }
+  co_return Status();
+}
+
 void QueryPortal::end_execution() {
   memory_.release_grant();
   stream_.reset();
+  kept_versions_.clear();
   writer_.reset();
   context_.snapshot.reset();
   context_.latest_snapshot.reset();
@@ -165,7 +182,8 @@ Task<Status> QueryPortal::start_read_of_own_changes() {
   context_.transaction = nullptr;
   bound_change_sequence_ = session_.transaction.get_change_sequence();
   bound_view_versions_ = list_view_versions();
-  co_return status;
+  CO_RETURN_IF_ERROR(status);
+  co_return co_await keep_read_versions();
 }
 
 void QueryPortal::resume_read_of_own_changes() {

@@ -62,6 +62,8 @@ class QueryPortal final : public SessionPortal {
   Task<Status> fill_buffer();
   /// The size of the rows that remain in the portal after the current fetch.
   std::size_t get_retained_size() const;
+  /// Counts the committed versions that `stream_` reads, until `end_execution`.
+  Task<Status> keep_read_versions();
   void end_execution();
   /// Reserves the memory for sending the long rows of `batch`, while the statement can restart.
   Status reserve_long_rows(const RowBatch& batch);
@@ -83,6 +85,7 @@ class QueryPortal final : public SessionPortal {
   StatementContext context_;
   std::vector<Value> parameters_;
   std::unique_ptr<RowStream> stream_;
+  std::vector<std::shared_ptr<const TableVersion>> kept_versions_;
   bool has_started_ = false;
   /// The transaction's change sequence at `start_read_of_own_changes`, until the first fetch.
   std::optional<std::uint64_t> bound_change_sequence_;

@@ -148,6 +148,7 @@ Result<std::shared_ptr<const PreparedStatement>> Session::find_statement(
 void Session::close_statement(std::string_view name) { state_->statements.remove(name); }
 
 Status Session::add_portal(std::string_view name, std::shared_ptr<Portal> portal) {
+  static_cast<SessionPortal&>(*portal).is_named = !name.empty();
   return state_->transaction.add_portal(name,
                                         std::static_pointer_cast<SessionPortal>(std::move(portal)));
 }

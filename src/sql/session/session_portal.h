@@ -20,6 +20,8 @@ class SessionPortal : public Portal {
 
   /// Increases with each named portal, which tells a rollback which ones to close.
   std::uint64_t sequence = 0;
+  /// A session can have many of these open.
+  bool is_named = false;
   /// Declared WITH HOLD, so a commit does not close it.
   bool is_holdable = false;
   /// The size of its statement and parameters.

@@ -217,6 +217,7 @@ Execution declare_cursor(SessionState& session, const utility::DeclareCursor& de
     co_return make_error(ErrorCode::kFeatureNotSupported,
                          "DECLARE CURSOR must not contain a row change or a row locking clause");
   }
+  cursor->is_named = true;
   if (declare.is_holdable) cursor = make_held_cursor(session, std::move(cursor));
   CO_RETURN_IF_ERROR(session.transaction.add_portal(declare.name, std::move(cursor)));
   co_return CommandResult{"DECLARE CURSOR"};
