@@ -1,15 +1,65 @@
 #include "sql/ddl/sequence_history.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/catalog.h"
 #include "history/history_reader.h"
 #include "history/history_service.h"
 #include "log/log_format.h"
+#include "sql/dialect/check_constraints.h"
+#include "sql/query/lexer.h"
+#include "sql/query/name_resolution.h"
+#include "sql/query/sequence_access.h"
 #include "sql/query/system_definition.h"
 #include "transaction/transaction.h"
 
 namespace fenceline::ddl {
+namespace {
+
+bool is_exhausted(const SequenceDefinition& sequence, SequencePosition position) {
+  const Int128 value = get_next_value(sequence, position);
+  return value < sequence.minimum || value > sequence.maximum;
+}
+
+bool has_integer_type(const ColumnDefinition* column) {
+  return !column->type.is_array && is_integer_type(column->type.id);
+}
+
+/// Returns the position of `sequence` after each value of the integer `column`, if it has a value.
+Task<Result<std::optional<SequencePosition>>> find_column_position(
+    const StatementContext& context, const SequenceDefinition& sequence, const TableState& table,
+    const ColumnDefinition& column) {
+  const std::string sql = fmt::format("SELECT pg_catalog.{}({})::bigint FROM {}",
+                                      sequence.increment > 0 ? "max" : "min",
+                                      quote_identifier(column.name), kCheckedRowsName);
+  const StatementContext query_context =
+      make_check_context(context, {table.version->definition, table.version});
+  CO_ASSIGN_OR_RETURN(const auto plan, co_await context.planner->prepare(sql, {}, query_context));
+  CO_ASSIGN_OR_RETURN(const auto stream, co_await plan->start(query_context, {}));
+  CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> rows, co_await stream->fetch_batch());
+  const Value value = rows.value().columns.at(0)->get_value(rows.value().offset);
+  const auto* integer = std::get_if<std::int64_t>(&value);
+  if (integer == nullptr) co_return std::nullopt;
+  co_return SequencePosition{*integer, true};
+}
+
+}  // namespace
+
+std::vector<TableEntry> list_default_sequences(const StatementContext& context,
+                                               const ColumnDefinition* column,
+                                               const CatalogSnapshot* past_snapshot) {
+  std::vector<TableEntry> entries;
+  if (column == nullptr) return entries;
+  for (const std::string& text : list_sequence_names(column->default_expression)) {
+    const TableName name = parse_relation_name(text).value_or(TableName());
+    const TableEntry* entry = past_snapshot != nullptr
+                                  ? past_snapshot->find_relation({name.schema, name.name})
+                                  : find_relation(context, name);
+    if (entry != nullptr) entries.push_back(*entry);
+  }
+  return entries;
+}
 
 bool is_trusted_copy(const StatementContext& context, const TableDefinition& copy,
                      const TableDefinition& original) {
@@ -33,9 +83,10 @@ bool precedes_value(const SequenceDefinition& sequence, Int128 left, Int128 righ
 }
 
 Task<Result<SequenceHistory>> SequenceHistory::load_changes(const StatementContext& context,
+                                                            const TableState& past,
                                                             const CatalogSnapshot& past_snapshot,
                                                             std::span<const TableEntry> sequences) {
-  SequenceHistory history(past_snapshot);
+  SequenceHistory history(past, past_snapshot);
   if (sequences.empty()) co_return history;
   const auto is_relevant = [&](const proto::TableChange& change) {
     return std::ranges::any_of(sequences, [&](const TableEntry& sequence) {
@@ -112,32 +163,79 @@ Task<Result<std::map<std::string, SequenceDefinition>>> SequenceHistory::load_co
   co_return counters;
 }
 
+std::vector<const ColumnDefinition*> SequenceHistory::list_past_columns(
+    const StatementContext& context, std::span<const TableEntry> sources) const {
+  const auto is_source = [&](const TableEntry& entry) {
+    return std::ranges::contains(sources, entry.id, &TableEntry::id);
+  };
+  std::vector<const ColumnDefinition*> columns;
+  for (const ColumnDefinition& column : past_->version->definition->columns) {
+    if (std::ranges::any_of(list_default_sequences(context, &column, past_snapshot_), is_source))
+      columns.push_back(&column);
+  }
+  return columns;
+}
+
+Task<Status> SequenceHistory::add_earlier_positions(const StatementContext& context,
+                                                    const SequenceDefinition& sequence,
+                                                    std::deque<FormerPosition>& positions) const {
+  if (positions.empty() || !is_exhausted(sequence, positions.front().position)) co_return Status();
+  std::vector<proto::CounterRewind> rewinds;
+  CommitScan scan{.last_lsn = past_snapshot_->get_lsn()};
+  scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+    for (const proto::CounterRewind& rewind : commit.description().rewinds()) {
+      if (rewind.counter_id() == sequence.counter_id) rewinds.push_back(rewind);
+    }
+    return true;
+  };
+  CO_RETURN_IF_ERROR(co_await context.history->scan_commits(scan, *context.interruption));
+  for (const proto::CounterRewind& rewind : rewinds | std::views::reverse) {
+    FormerPosition& first = positions.front();
+    first.is_set =
+        rewind.has_new_value() &&
+        first.position == SequencePosition{rewind.new_value(), rewind.is_new_value_called()};
+    if (!first.is_set || !is_exhausted(sequence, first.position)) break;
+    positions.push_front({{rewind.value(), rewind.is_called()}});
+  }
+  co_return Status();
+}
+
 Task<Result<std::optional<Int128>>> SequenceHistory::find_unused_value(
     const StatementContext& context, const SequenceDefinition& target,
     std::span<const TableEntry> sources) const {
   CO_ASSIGN_OR_RETURN(const auto counters, co_await load_counters(context, sources));
   std::vector<std::optional<SequencePosition>> positions;
+  const std::vector<const ColumnDefinition*> columns = list_past_columns(context, sources);
+  bool has_ignored_position = false;
   for (const auto& [counter_id, sequence] : counters) {
-    // Rows can have explicit values up to a position of setval(), but no value follows the limit.
-    const auto is_exhausted = [&](SequencePosition position) {
-      const Int128 value = get_next_value(sequence, position);
-      return value < sequence.minimum || value > sequence.maximum;
-    };
+    std::deque<FormerPosition> former_positions;
+    for (auto [entry, end] = former_positions_.equal_range(counter_id); entry != end; ++entry)
+      former_positions.push_back(entry->second);
     if (counter_id != target.counter_id) {
       CO_ASSIGN_OR_RETURN(const auto position,
                           accept_lost_position(co_await read_counter(context, sequence)));
       const auto set_position = set_positions_.find(counter_id);
       const bool is_set = set_position != set_positions_.end() && set_position->second == position;
-      if (position && !(is_set && is_exhausted(*position))) positions.push_back(position);
+      if (position) former_positions.push_back({*position, is_set});
     }
     if (has_unrecorded_rewinds_) {
       CO_ASSIGN_OR_RETURN(positions.emplace_back(), accept_lost_position(co_await read_counter(
                                                         context, sequence, *past_snapshot_)));
     }
-    for (auto [entry, end] = former_positions_.equal_range(counter_id); entry != end; ++entry) {
-      const auto& [position, is_set] = entry->second;
-      if (!is_set || !is_exhausted(position)) positions.emplace_back(position);
+    if (!columns.empty() && std::ranges::all_of(columns, has_integer_type))
+      CO_RETURN_IF_ERROR(co_await add_earlier_positions(context, sequence, former_positions));
+    for (const auto& [position, is_set] : former_positions) {
+      const bool is_ignored = is_set && is_exhausted(sequence, position);
+      if (!is_ignored) positions.emplace_back(position);
+      has_ignored_position |= is_ignored;
     }
+  }
+  // Rows can have explicit values up to a position of setval(). No value would follow one at the
+  // limit, so the rows decide.
+  for (const ColumnDefinition* column : columns) {
+    if (!has_ignored_position || !has_integer_type(column)) continue;
+    CO_ASSIGN_OR_RETURN(positions.emplace_back(),
+                        co_await find_column_position(context, target, *past_, *column));
   }
   std::optional<Int128> unused_value;
   for (const std::optional<SequencePosition> position : positions) {

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <span>
 
 #include "catalog/catalog_snapshot.h"
 #include "sql/query/sequence_counters.h"
 #include "sql/query/statement_context.h"
+#include "transaction/write_set.h"
 
 namespace fenceline::ddl {
 
@@ -13,8 +15,10 @@ namespace fenceline::ddl {
 /// their positions since a former snapshot.
 class SequenceHistory {
  public:
-  /// Reads the commits after `past_snapshot`, which must outlive the result, for `sequences`.
+  /// Reads the commits after `past_snapshot` for `sequences`. `past` is the restored table. Both
+  /// must outlive the result.
   static Task<Result<SequenceHistory>> load_changes(const StatementContext& context,
+                                                    const TableState& past,
                                                     const CatalogSnapshot& past_snapshot,
                                                     std::span<const TableEntry> sequences);
 
@@ -43,12 +47,23 @@ class SequenceHistory {
     bool is_set = false;
   };
 
-  explicit SequenceHistory(const CatalogSnapshot& past_snapshot) : past_snapshot_(&past_snapshot) {}
+  SequenceHistory(const TableState& past, const CatalogSnapshot& past_snapshot)
+      : past_(&past), past_snapshot_(&past_snapshot) {}
+
+  /// Returns the columns of the restored table that took values from `sources`.
+  std::vector<const ColumnDefinition*> list_past_columns(const StatementContext& context,
+                                                         std::span<const TableEntry> sources) const;
+  /// `positions` begins with that of `sequence` at the former snapshot. While setval() had chosen
+  /// the first one at the limit, prepends the one that it has replaced.
+  Task<Status> add_earlier_positions(const StatementContext& context,
+                                     const SequenceDefinition& sequence,
+                                     std::deque<FormerPosition>& positions) const;
 
   /// Returns a definition for each counter ID.
   Task<Result<std::map<std::string, SequenceDefinition>>> load_counters(
       const StatementContext& context, std::span<const TableEntry> sources) const;
 
+  const TableState* past_;
   const CatalogSnapshot* past_snapshot_;
   std::vector<TableEntry> replaced_entries_;
   /// By counter ID.
@@ -58,6 +73,12 @@ class SequenceHistory {
   /// Release 3 recorded none of those, and a recovery point can drop all positions.
   bool has_unrecorded_rewinds_ = false;
 };
+
+/// Returns the sequences in the default of `column`, which may be null. They are those of today
+/// unless there is a `past_snapshot`.
+std::vector<TableEntry> list_default_sequences(const StatementContext& context,
+                                               const ColumnDefinition* column,
+                                               const CatalogSnapshot* past_snapshot = nullptr);
 
 /// The owner of a copy can move or drop it. So a restore relies only on a copy of the current user,
 /// of a superuser, or of the owner of `original`.

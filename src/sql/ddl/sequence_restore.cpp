@@ -35,23 +35,6 @@ const ColumnDefinition* find_counterpart(const TableDefinition& table,
   return other == table.columns.end() ? nullptr : &*other;
 }
 
-/// Returns the sequences in the default of `column`, which may be null. They are those of today
-/// unless there is a `past_snapshot`.
-std::vector<TableEntry> list_default_sequences(const StatementContext& context,
-                                               const ColumnDefinition* column,
-                                               const CatalogSnapshot* past_snapshot = nullptr) {
-  std::vector<TableEntry> entries;
-  if (column == nullptr) return entries;
-  for (const std::string& text : list_sequence_names(column->default_expression)) {
-    const TableName name = parse_relation_name(text).value_or(TableName());
-    const TableEntry* entry = past_snapshot != nullptr
-                                  ? past_snapshot->find_relation({name.schema, name.name})
-                                  : find_relation(context, name);
-    if (entry != nullptr) entries.push_back(*entry);
-  }
-  return entries;
-}
-
 /// The next value of a sequence, or the lost counter whose unknown values it has to follow.
 using RestartPosition = std::variant<Int128, std::string>;
 
@@ -165,8 +148,9 @@ class SequenceRestore {
       if (!sequence.is_owned) kept_sequences.push_back(*same);
       unassigned_.erase(same);
     }
-    CO_ASSIGN_OR_RETURN(const SequenceHistory history,
-                        co_await SequenceHistory::load_changes(context_, past_snapshot_, entries));
+    CO_ASSIGN_OR_RETURN(
+        const SequenceHistory history,
+        co_await SequenceHistory::load_changes(context_, past_, past_snapshot_, entries));
     std::map<std::string, std::string> new_names;
     for (const PastSequence& sequence : sequences) {
       CO_ASSIGN_OR_RETURN(const auto name, co_await restore_sequence(sequence, history));
@@ -545,8 +529,8 @@ Task<Status> restore_partition_sequences(Environment& environment, const TableEd
     const TableEntry* entry = find_table_by_id(context, id);
     if (entry != nullptr && sources.try_emplace(id).second) entries.push_back(*entry);
   }
-  CO_ASSIGN_OR_RETURN(const SequenceHistory history,
-                      co_await SequenceHistory::load_changes(context, past_snapshot, entries));
+  CO_ASSIGN_OR_RETURN(const SequenceHistory history, co_await SequenceHistory::load_changes(
+                                                         context, past, past_snapshot, entries));
   for (const auto& [id, replaced_entries] : sources)
     CO_RETURN_IF_ERROR(
         co_await skip_used_values(environment, history, table.get_id(), id, replaced_entries));
