@@ -15,7 +15,9 @@ struct ReincarnateOptions {
 };
 
 Status run_reincarnation(const ReincarnateOptions& options) {
-  ASSIGN_OR_RETURN(const auto store, open_store(options.store));
+  S3Options store_options = options.store;
+  store_options.clock = options.reincarnation.store_clock;
+  ASSIGN_OR_RETURN(const auto store, open_store(store_options));
   ASSIGN_OR_RETURN(const ReincarnationReport report,
                    run_to_completion(reincarnate_database(*store, *store, options.reincarnation)));
   fmt::println("incarnation={:016x} lsn={} tables={}", report.incarnation, report.lsn,

@@ -16,4 +16,7 @@ absl::Time get_server_time();
 /// wall clock steps. An empty `time` ends the correction. Call it on one thread.
 void correct_server_time(std::optional<absl::Time> time, TimePoint monotonic_time);
 
+/// While the clock is behind `time` by at most 2 s, `get_server_time` returns `time` instead.
+void set_server_time_floor(absl::Time time);
+
 }  // namespace fenceline

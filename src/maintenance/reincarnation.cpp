@@ -11,6 +11,7 @@
 #include "log/history_format.pb.h"
 #include "log/incarnation.h"
 #include "maintenance/accepted_losses.h"
+#include "replication/commit_clock.h"
 
 namespace fenceline {
 namespace {
@@ -101,7 +102,7 @@ class Reincarnation {
     CO_RETURN_IF_ERROR(co_await check_lease_is_idle(old_lease.entity_tag));
 
     const DatabaseIdentity identity = generate_identity();
-    const auto [fence, checkpoint, lease] =
+    auto [fence, checkpoint, lease] =
         plan_incarnation({point.state, fences_next_slot, Epoch{last_lease.epoch()}, unlogged_epochs,
                           losses.epochs_without_fence},
                          identity.incarnation, std::chrono::system_clock::now());
@@ -111,6 +112,7 @@ class Reincarnation {
         co_await write_object(format_snapshot_key(checkpoint.pointer), checkpoint.snapshot));
     CO_RETURN_IF_ERROR(co_await swap_object(kCheckpointKey, encode_log_object(checkpoint.pointer),
                                             pointer.entity_tag));
+    pass_on_clock(last_lease, absl::Now(), options_.store_clock->find_time(Clock::now()), lease);
     CO_RETURN_IF_ERROR(
         co_await swap_object(kLeaseKey, encode_log_object(lease), old_lease.entity_tag));
     CO_RETURN_IF_ERROR(

@@ -1,14 +1,18 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "maintenance/recovery_points.h"
+#include "object_store/store_clock.h"
 
 namespace fenceline {
 
 struct ReincarnationOptions {
   std::string accepted_loss;
   RecoveryOptions recovery;
+  /// Should be the `S3Options::clock` of the store.
+  std::shared_ptr<StoreClock> store_clock = std::make_shared<StoreClock>();
 };
 
 struct ReincarnationReport {

@@ -95,6 +95,11 @@ absl::Time CommitClock::select_time() {
     if (!store_time || agrees_with(*store_time, continued_time)) return continued_time;
   }
   if (!store_time) return wall_time;
+  // No downtime explains a store that is behind a time with which it has agreed.
+  if (store_time->latest + kTolerance < served_time_ && served_time_ <= wall_time + kTolerance) {
+    distrust_store();
+    return wall_time;
+  }
   const absl::Time middle = store_time->earliest + (store_time->latest - store_time->earliest) / 2;
   return agrees_with(*store_time, served_time_) ? std::max(middle, served_time_) : middle;
 }
@@ -137,6 +142,15 @@ std::optional<absl::Time> CommitClock::find_corrected_time() {
   if (time == effects_.get_wall_time() || effects_.get_time() < earliest_correction_)
     return std::nullopt;
   return time;
+}
+
+void pass_on_clock(const proto::Lease& last_lease, absl::Time wall_time,
+                   const std::optional<StoreTime>& store_time, proto::Lease& lease) {
+  const bool has_agreement = store_time && agrees_with(*store_time, wall_time);
+  lease.set_is_store_clock_trusted(has_agreement || last_lease.is_store_clock_trusted());
+  const absl::Time past_time =
+      has_agreement ? std::min(wall_time, store_time->earliest) : absl::UnixEpoch();
+  lease.set_served_time(std::max(last_lease.served_time(), absl::ToUnixMicros(past_time)));
 }
 
 }  // namespace fenceline

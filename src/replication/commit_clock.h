@@ -58,4 +58,9 @@ class CommitClock {
   absl::Time lowest_time_ = absl::InfiniteFuture();
 };
 
+/// Lets the first primary of an incarnation, whose `lease` replaces `last_lease`, continue the time
+/// as after a takeover. A backup has had no holder, so the caller's `wall_time` takes its place.
+void pass_on_clock(const proto::Lease& last_lease, absl::Time wall_time,
+                   const std::optional<StoreTime>& store_time, proto::Lease& lease);
+
 }  // namespace fenceline

@@ -197,6 +197,11 @@ void ReplicationNode::publish_server_time(TimePoint event_time) {
                                              ? lease->get_clock().find_corrected_time()
                                              : std::nullopt;
   correct_server_time(time, event_time);
+  // Commit times ascend, so one can be ahead of the clock. AS OF now() must still select it.
+  const LogState& state = node_->get_log().get_state();
+  if (node_->get_term() != nullptr)
+    set_server_time_floor(
+        state.history.find_last_commit_time(state.lsn).value_or(absl::UnixEpoch()));
   if (std::exchange(is_time_corrected_, time.has_value()) || !time) return;
   spdlog::warn(
       "the wall clock differs by {:.1f} s from the store's clock and from that of the earlier "

@@ -6,7 +6,9 @@ import time as system_time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from faults.deployment import KEY_PREFIX
 from faults.fault_steps import wait_for_fault
+from support.backup import Backup, parse_report
 from support.statements import expect_error
 from support.waiting import wait_until
 
@@ -145,6 +147,46 @@ def test_primary_with_a_wrong_clock_continues_the_time_of_its_predecessor(
     with deployment.connect() as writer:
         writer.execute("UPDATE lines SET amount = 3")
         assert [read_amount(writer, time) for time in times] == [0, 1, 2]
+
+
+def test_present_time_selects_a_commit_that_is_dated_ahead_of_the_clock(start_deployment):
+    """The step is too small for a correction."""
+    deployment = start_deployment(
+        "--lease-period=600s", candidates=1, replicas=0, has_adjustable_clocks=True
+    )
+    with deployment.connect() as writer:
+        deployment.candidates[0].set_clock_offset("wall", 1)
+        writer.execute("CREATE TABLE lines AS SELECT 0 AS amount")
+        deployment.candidates[0].set_clock_offset("wall", 0)
+        times = []
+        for amount in (1, 2):
+            writer.execute(f"UPDATE lines SET amount = {amount}")
+            times.append(fetch_value(writer, "SELECT now()"))
+        assert [read_amount(writer, time) for time in times] == [1, 2]
+
+
+@pytest.mark.parametrize("offset_s", [600, -600])
+@pytest.mark.parametrize("is_backup", [False, True], ids=["same_bucket", "backup"])
+def test_first_primary_of_an_incarnation_continues_the_time(start_deployment, is_backup, offset_s):
+    deployment = start_deployment("--lease-period=20s", candidates=1, replicas=0)
+    with deployment.connect() as writer:
+        writer.execute("CREATE TABLE lines AS SELECT 0 AS amount")
+        time = take_past_time(writer)
+    (server,) = deployment.candidates
+    server.process.send_signal(signal.SIGTERM)
+    server.process.wait()
+    database = Backup(deployment, "backup" if is_backup else KEY_PREFIX[:-1])
+    if is_backup:
+        parse_report(database.run_backup())
+        server.command[server.command.index(deployment.store_options[0])] = (
+            f"--store={database.url}"
+        )
+    parse_report(database.run_offline_command("reincarnate"))
+    with restart_with_offset(deployment, offset_s) as writer:
+        start_time = system_time.time()
+        commit_time = commit(writer, "UPDATE lines SET amount = 1")
+        assert start_time - 3 < commit_time.timestamp() < system_time.time() + 3
+        assert read_amount(writer, time) == 0
 
 
 def find_error_message(connection, time):

@@ -127,6 +127,18 @@ TEST_F(Clocks, a_step_back_is_recorded_once_from_its_lowest_reading) {
   EXPECT_FALSE(clock_.find_ambiguous_range(state));
 }
 
+TEST_F(Clocks, a_store_that_is_behind_the_lease_does_not_overrule_a_new_candidate) {
+  EXPECT_EQ(measure_error(), Seconds(0));
+  proto::Lease lease;
+  clock_.record_in(lease);
+  store_offset_ = Seconds(-600);
+  advance_time();
+  CommitClock candidate(effects_);
+  candidate.compare_with_store();
+  candidate.continue_from(lease);
+  EXPECT_EQ(candidate.read_time(), true_time_);
+}
+
 TEST_F(Clocks, a_store_that_jumps_at_the_takeover_does_not_overrule_a_standby) {
   for (const int offset : {600, -600}) {
     store_offset_ = Seconds(0);
