@@ -106,11 +106,13 @@ class IndexJob final : public TableJob {
 
   Task<Result<std::unique_ptr<TableStep>>> make_table_step(ObjectCache& cache,
                                                            const TableVersion& table,
+                                                           const std::set<ObjectId>& lost_objects,
                                                            std::size_t max_memory_size,
                                                            bool is_interleaved) const override {
     return make_index_merge_step(
         cache, table,
-        {.max_memory_size = max_memory_size, .skips_unfinished_indexes = is_interleaved});
+        {.max_memory_size = max_memory_size, .skips_unfinished_indexes = is_interleaved},
+        lost_objects);
   }
 
   /// A commit that leaves no partition without an index releases the summaries of format 1.

@@ -1,6 +1,7 @@
 #include "maintenance/index_merge.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <bit>
@@ -198,7 +199,8 @@ class MergeStep final : public TableStep {
     static auto& step_count = get_counter("fenceline_index_merge_steps_total",
                                           "Steps that wrote or released merged index segments");
     if (current.merged_segments != base_.merged_segments ||
-        !current.definition->get_indexed_columns().contains(column_)) {
+        !current.definition->get_indexed_columns().contains(column_) ||
+        (!inputs_.empty() && !has_any_source(current.partitions))) {
       return false;
     }
     current.merged_segments = result_;
@@ -207,6 +209,21 @@ class MergeStep final : public TableStep {
   }
 
  private:
+  /// If not, the target has only keys of removed rows. VACUUM FULL commits nothing for a table
+  /// without rows, so they may be erased ones.
+  bool has_any_source(const PartitionMap& partitions) const {
+    const absl::flat_hash_set<ObjectId> ids(target_.source_ids.begin(), target_.source_ids.end());
+    for (std::size_t index = 0; index < partitions.size(); ++index) {
+      const std::optional<IndexView> view =
+          find_index(partitions.get_view(index).content.indexes, column_);
+      if (!view) continue;
+      for (const SegmentView& segment : list_segments(view->segments)) {
+        if (ids.contains(segment.get_id())) return true;
+      }
+    }
+    return false;
+  }
+
   std::optional<std::uint32_t> take_source(const SegmentView& segment) {
     const auto entry = unread_sources_.extract(segment.get_id());
     return entry.empty() ? std::nullopt : std::optional(entry.mapped());
@@ -274,22 +291,37 @@ Task<Result<std::unique_ptr<TableStep>>> make_column_step(ObjectCache& cache,
   co_return step;
 }
 
+Task<Result<bool>> is_segment_damaged(ObjectCache& cache, TableId table, ObjectReference object,
+                                      const std::set<ObjectId>& lost_objects) {
+  const auto segment = co_await load_merged_segment(cache, object, RequestClass::kCollection);
+  if (segment) {
+    const auto is_lost = [&](const IndexShard& shard) {
+      return lost_objects.contains(shard.object.id);
+    };
+    co_return !lost_objects.empty() &&
+        std::ranges::any_of((*segment)->unpack_segment().shards, is_lost);
+  }
+  // The cache reports every failed read as a serialization failure.
+  const Extent extent = object.get_extent();
+  const ByteRange range{0, extent.size};
+  const Result<SharedBytes> bytes = co_await cache.get_local_reader().read_unverified_range(
+      extent.object, range, RequestClass::kCollection, table);
+  const Status status = bytes.and_then(
+      [&](const SharedBytes& stored) { return verify_extent(extent, stored.get_view()); });
+  if (status || !is_object_damage(status.error())) co_return std::unexpected(segment.error());
+  co_return true;
+}
+
 /// A merged segment only repeats the segments of the partitions, so a damaged one is released.
 Task<Result<std::unique_ptr<TableStep>>> make_repair_step(ObjectCache& cache,
                                                           const TableVersion& table,
-                                                          MergeStepLimits limits) {
+                                                          MergeStepLimits limits,
+                                                          const std::set<ObjectId>& lost_objects) {
   for (const MergedSegmentReference& reference : table.merged_segments) {
-    const auto segment =
-        co_await load_merged_segment(cache, reference.object, RequestClass::kCollection);
-    if (segment) continue;
-    // The cache reports every failed read as a serialization failure.
-    const Extent extent = reference.object.get_extent();
-    const ByteRange range{0, extent.size};
-    const Result<SharedBytes> bytes = co_await cache.get_local_reader().read_unverified_range(
-        extent.object, range, RequestClass::kCollection, table.table_id);
-    const Status status = bytes.and_then(
-        [&](const SharedBytes& stored) { return verify_extent(extent, stored.get_view()); });
-    if (status || !is_object_damage(status.error())) co_return std::unexpected(segment.error());
+    CO_ASSIGN_OR_RETURN(
+        const bool is_damaged,
+        co_await is_segment_damaged(cache, table.table_id, reference.object, lost_objects));
+    if (!is_damaged) continue;
     auto step = std::make_unique<MergeStep>(table, reference.column, limits);
     step->release_segment(reference.object);
     co_return step;
@@ -299,10 +331,10 @@ Task<Result<std::unique_ptr<TableStep>>> make_repair_step(ObjectCache& cache,
 
 }  // namespace
 
-Task<Result<std::unique_ptr<TableStep>>> make_index_merge_step(ObjectCache& cache,
-                                                               const TableVersion& table,
-                                                               MergeStepLimits limits) {
-  CO_ASSIGN_OR_RETURN(auto repair, co_await make_repair_step(cache, table, limits));
+Task<Result<std::unique_ptr<TableStep>>> make_index_merge_step(
+    ObjectCache& cache, const TableVersion& table, MergeStepLimits limits,
+    const std::set<ObjectId>& lost_objects) {
+  CO_ASSIGN_OR_RETURN(auto repair, co_await make_repair_step(cache, table, limits, lost_objects));
   if (repair) co_return repair;
   for (const ColumnId column : table.definition->get_indexed_columns()) {
     if (limits.skips_unfinished_indexes && !is_index_finished(table.partitions, column)) continue;

@@ -14,9 +14,10 @@ struct MergeStepLimits {
 
 /// Returns the next step towards few index segments for each lookup, or null if there is none. A
 /// step writes some shards of a merged segment, or releases those that have become useless. See
-/// catalog/merged_segment.h. `table` must outlive the result.
-Task<Result<std::unique_ptr<TableStep>>> make_index_merge_step(ObjectCache& cache,
-                                                               const TableVersion& table,
-                                                               MergeStepLimits limits);
+/// catalog/merged_segment.h. `table` must outlive the result. A merged segment with a shard in
+/// `lost_objects` is useless.
+Task<Result<std::unique_ptr<TableStep>>> make_index_merge_step(
+    ObjectCache& cache, const TableVersion& table, MergeStepLimits limits,
+    const std::set<ObjectId>& lost_objects);
 
 }  // namespace fenceline

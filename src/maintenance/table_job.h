@@ -64,10 +64,10 @@ class TableJob {
                                                    std::size_t max_memory_size) const = 0;
   /// Returns null if `table`, which outlives the result, needs no such step. These steps alternate
   /// with those of partitions, which can take a day, and `is_interleaved` is then true.
-  virtual Task<Result<std::unique_ptr<TableStep>>> make_table_step(ObjectCache& /*cache*/,
-                                                                   const TableVersion& /*table*/,
-                                                                   std::size_t /*max_memory_size*/,
-                                                                   bool /*is_interleaved*/) const {
+  virtual Task<Result<std::unique_ptr<TableStep>>> make_table_step(
+      ObjectCache& /*cache*/, const TableVersion& /*table*/,
+      const std::set<ObjectId>& /*lost_objects*/, std::size_t /*max_memory_size*/,
+      bool /*is_interleaved*/) const {
     co_return nullptr;
   }
   /// Whether `table` needs a new version even if no partition needs a step.

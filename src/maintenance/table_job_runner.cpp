@@ -281,10 +281,12 @@ Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_steps(const TableJob& 
 
 Task<Result<TableJobRunner::Outcome>> TableJobRunner::run_table_step(const TableState& base,
                                                                      bool is_interleaved) {
+  const auto lost_objects = catalog_.get_history()->lost_objects;
   std::unique_ptr<TableStep> step;
   for (const TableJob* job : jobs_) {
-    CO_ASSIGN_OR_RETURN(step, co_await job->make_table_step(
-                                  cache_, *base.version, get_step_memory_limit(), is_interleaved));
+    CO_ASSIGN_OR_RETURN(step,
+                        co_await job->make_table_step(cache_, *base.version, *lost_objects,
+                                                      get_step_memory_limit(), is_interleaved));
     if (step) break;
   }
   if (!step) co_return Outcome::kFinished;

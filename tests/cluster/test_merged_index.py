@@ -7,7 +7,7 @@ import psycopg
 import pytest
 from support.format_fixture import restore_fixture, start_candidate
 from support.format_migration import run_offline_command
-from support.history_damage import lose_history_segment, purge_after_damage
+from support.history_damage import lose_history_segment, purge_after_damage, recover_from_loss
 from support.programs import BIN_DIRECTORY
 from support.server import fetch_metrics
 from support.store_emulator import StoreEmulator
@@ -437,3 +437,19 @@ def test_merge_does_not_await_the_build_of_another_index(start_cluster):
         finally:
             cluster.store.remove_fault(build_hold)
         build.result()
+
+
+def test_merged_segment_with_a_lost_shard_is_built_again(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        lsn = create_lines(writer, 4)
+        wait_until(lambda: get_lsn(writer) > lsn)
+
+    def list_shard_keys(keys):
+        prefix = max(key for key in keys if key.endswith(".summary")).rpartition("/")[0]
+        return [key for key in keys if key.startswith(prefix) and key.endswith(".index")]
+
+    recover_from_loss(cluster, list_shard_keys)
+    wait_until(lambda: cluster.run_offline_command("verify").returncode == 0)
+    with cluster.connect() as reader:
+        assert find_lines(reader, 77, 2) == [(77, 2)]

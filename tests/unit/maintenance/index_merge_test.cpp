@@ -89,7 +89,7 @@ class IndexMergeTest : public testing::Test {
   /// Calls `change` between the step's preparation and its commit. Returns false without a step.
   bool run_step(const std::function<void()>& change = [] {}) {
     const TableVersion base = table_;
-    const auto step = run_task(make_index_merge_step(cache_, base, {max_memory_size_, 1}));
+    const auto step = run_task(make_index_merge_step(cache_, base, {max_memory_size_, 1}, {}));
     if (!step) return false;
     run_task(step->prepare_result(get_services()));
     change();
@@ -264,7 +264,7 @@ TEST_F(IndexMergeTest, searches_both_partitions_that_share_a_segment) {
 TEST_F(IndexMergeTest, rejects_a_step_whose_index_was_dropped) {
   create_table(3);
   for (std::size_t index = 0; index < 3; ++index) append_rows(index, 9000);
-  const auto step = run_task(make_index_merge_step(cache_, table_, {max_memory_size_}));
+  const auto step = run_task(make_index_merge_step(cache_, table_, {max_memory_size_}, {}));
   run_task(step->prepare_result(get_services()));
   TableVersion current = table_;
   current.definition = std::make_shared<TableDefinition>();
