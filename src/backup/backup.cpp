@@ -68,12 +68,14 @@ Task<Status> Backup::copy_present_position() {
       co_return make_error(ErrorCode::kUnavailable, "--store has got another incarnation");
   }
   const LogState* base = log_->get_state();
+  if (base != nullptr) orphan_sweeper_.handle_position(*base);
   if (is_opening || base->next_slot != lease.next_slot() || lease.is_backup()) {
     const SlotIndex slot_limit = log_->get_pointer().next_slot() + options_.checkpoint_interval;
     CO_ASSIGN_OR_RETURN(FetchedLog source_log,
                         co_await fetch_log(source_, lease, base, slot_limit));
     CO_RETURN_IF_ERROR(co_await copy_position(std::move(source_log)));
   }
+  orphan_sweeper_.handle_position(*log_->get_state());
   if (is_opening) CO_RETURN_IF_ERROR(co_await log_->record_log_end());
   if (base != nullptr && !has_completed_fences_)
     CO_RETURN_IF_ERROR(co_await log_->complete_fences(source_));
@@ -143,6 +145,11 @@ Task<Status> Backup::copy_returned_objects() {
   // The backup is as complete as it was.
   spdlog::warn("cannot copy an object that the source has got back: {}", status.error().message);
   co_return Status();
+}
+
+Task<LogState> Backup::fetch_target_state() const {
+  while (!log_ || log_->get_state() == nullptr) co_await sleep_for(kMinSweepRetryDelay);
+  co_return *log_->get_state();
 }
 
 std::optional<TimePoint> Backup::get_sweep_time() const {

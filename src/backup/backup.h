@@ -2,6 +2,7 @@
 
 #include "backup/backup_log.h"
 #include "backup/object_copier.h"
+#include "backup/orphan_sweeper.h"
 #include "backup/returned_objects.h"
 
 namespace fenceline {
@@ -51,6 +52,8 @@ class Backup {
   /// Returns when `run_sweep` is due, if the last pass has succeeded and the target needs one.
   std::optional<TimePoint> get_sweep_time() const;
   Task<Status> run_sweep();
+  /// See `OrphanSweeper`. It may run beside the functions above.
+  Task<Status> delete_late_uploads() { return orphan_sweeper_.sweep_if_due(); }
 
   const BackupStatus& get_status() const { return status_; }
 
@@ -60,6 +63,8 @@ class Backup {
   Task<Status> copy_present_position();
   Task<Status> copy_position(FetchedLog source_log);
   Task<Status> copy_returned_objects();
+  /// Waits for a pass that opens the target's log, if the last one has failed.
+  Task<LogState> fetch_target_state() const;
 
   ObjectStore& source_;
   ObjectStore& target_;
@@ -71,6 +76,7 @@ class Backup {
   std::optional<proto::LogEnd> source_end_;
   TimePoint source_listing_time_ = make_deadline(options_.listing_delay);
   ReturnedObjects returned_objects_{source_, target_};
+  OrphanSweeper orphan_sweeper_{target_, [this] { return fetch_target_state(); }};
   BackupStatus status_;
   /// The messages about damage since the last success, until `status_.is_blocked`.
   std::set<std::string> damage_messages_;

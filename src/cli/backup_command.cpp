@@ -85,12 +85,19 @@ Task<> print_progress(const BackupStatus& status, const PrimaryLink& link) {
   }
 }
 
+void report_deletion(const Status& status) {
+  if (!status) spdlog::warn("cannot delete garbage from the backup: {}", status.error().message);
+}
+
+Task<> follow_late_uploads(Backup& backup) {
+  for (;; co_await sleep_for(kPassInterval)) report_deletion(co_await backup.delete_late_uploads());
+}
+
 Task<> sweep_when_due(Backup& backup, bool waits) {
   const std::optional<TimePoint> time = backup.get_sweep_time();
   if (!time || (!waits && Clock::now() < *time)) co_return;
   co_await sleep_for(std::max<Duration>(*time - Clock::now(), 0s));
-  const Status status = co_await backup.run_sweep();
-  if (!status) spdlog::warn("cannot delete garbage from the backup: {}", status.error().message);
+  report_deletion(co_await backup.run_sweep());
 }
 
 Task<Status> run_passes(Backup& backup, PrimaryLink& link, bool follows) {
@@ -104,6 +111,8 @@ Task<Status> run_passes(Backup& backup, PrimaryLink& link, bool follows) {
     const bool has_progress = status.counts.object_count > object_count && !status.is_blocked;
     failure_count = result || has_progress ? 0 : failure_count + 1;
     if (result) {
+      // A failed sweep closes the log, which only another pass would open.
+      if (!follows) report_deletion(co_await backup.delete_late_uploads());
       co_await sweep_when_due(backup, !follows);
       if (!follows) break;
     } else if (std::ranges::contains(kPermanentCodes, result.error().code) ||
@@ -136,6 +145,7 @@ Status run_backup(BackupCommandOptions options) {
   spawn_task(executor, link.send_reports());
   spawn_task(executor, link.follow_lease_holder());
   spawn_task(executor, print_progress(backup.get_status(), link));
+  if (options.follows) spawn_task(executor, follow_late_uploads(backup));
   const Status result = block_on(executor, run_passes(backup, link, options.follows));
   exit_with_report(backup.get_status(), result);
 }

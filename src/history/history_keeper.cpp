@@ -4,7 +4,6 @@
 
 #include "common/metrics.h"
 #include "history/history_step.h"
-#include "history/orphan_search.h"
 
 namespace fenceline {
 namespace {
@@ -21,6 +20,11 @@ std::unexpected<Error> make_cancellation_error() {
 Task<> HistoryKeeper::run_round() {
   static auto& failure_count = get_counter("fenceline_history_failures_total",
                                            "Failed attempts to store or expire the history");
+  const auto count_failure = [this] {
+    const bool is_primary = replication_.get_role() == ServerRole::kPrimary;
+    if (is_primary) failure_count.Increment();
+    return is_primary;
+  };
   const Duration poll_interval = get_history_poll_interval(options_.retention);
   const bool was_primary = replication_.get_role() == ServerRole::kPrimary;
   if (!poll_deadline_ || !was_primary) poll_deadline_ = make_deadline(poll_interval);
@@ -41,14 +45,36 @@ Task<> HistoryKeeper::run_round() {
   if (replication_.get_role() != ServerRole::kPrimary) {
     waited_time_ = {};
     damage_duration_.reset();
+    orphan_searcher_.reset_schedule();
     co_return;
   }
+  const Status search_status = co_await advance_orphan_search();
+  if (!search_status && count_failure()) {
+    spdlog::error(
+        "cannot search for orphans, for which fenceline_erased_purges waits: {}; if that persists, "
+        "run `fenceline verify`, and see docs/recovery.md",
+        search_status.error().message);
+  }
   const Status status = co_await run_due_steps();
-  if (status || replication_.get_role() != ServerRole::kPrimary) co_return;
-  failure_count.Increment();
-  if (Clock::now() < next_warning_time_) co_return;
+  if (status || !count_failure() || Clock::now() < next_warning_time_) co_return;
   next_warning_time_ = make_deadline(kWarningInterval);
   spdlog::warn("cannot store or expire the history: {}", status.error().message);
+}
+
+Task<Status> HistoryKeeper::advance_orphan_search() {
+  if (!options_.fetch_log_state) co_return Status();
+  CO_ASSIGN_OR_RETURN(auto search, orphan_searcher_.take_finished_search());
+  while (search) {
+    std::optional<HistoryStep> step = plan_orphan_step(*catalog_.get_history(), *search);
+    if (!step) break;
+    CO_ASSIGN_OR_RETURN(const auto ticket, log_.begin_transaction());
+    if (ticket->id.epoch != search->orphans.epoch) break;
+    CO_RETURN_IF_ERROR(co_await commit_step(*std::move(step), ticket));
+  }
+  const Executor executor = co_await asio::this_coro::executor;
+  orphan_searcher_.start_if_due(executor, *catalog_.get_history()->index,
+                                options_.read_wall_clock());
+  co_return Status();
 }
 
 Task<Status> HistoryKeeper::run_due_steps() {
@@ -108,44 +134,19 @@ Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request
   co_return co_await plan_purge(later_reader, request.names, has_transfers, cleared_tables);
 }
 
-Task<Result<bool>> HistoryKeeper::add_orphans(PurgePlan& plan, TransactionId end) {
-  const HistoryReader reader(make_store_loader(reader_), catalog_);
-  GarbageQueue queue;
-  if (options_.fetch_garbage_queue) queue = co_await options_.fetch_garbage_queue();
-  CO_ASSIGN_OR_RETURN(const auto orphans, co_await find_orphaned_objects(
-                                              reader, queue, plan.damaged_objects, writer_, end,
-                                              kMaxPurgedObjectCount - plan.step.garbage.size()));
-  plan.report.keeps_orphans = !orphans;
-  if (orphans) std::ranges::copy(orphans->objects, std::back_inserter(plan.step.garbage));
-  co_return orphans && !orphans->has_future_orphans;
-}
-
 Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) {
-  const std::shared_ptr<const HistoryState> state = catalog_.get_history();
-  // Without a history, only the collector meets a lost object, and it records nothing.
-  const bool may_have_orphans = state->index->has_orphans() || options_.retention == Duration();
-  // After this record, the snapshot has each commit that `state` counts as decided.
-  if (may_have_orphans) CO_RETURN_IF_ERROR(co_await commit_step(HistoryStep(*state), nullptr));
   Result<PurgePlan> prepared = co_await prepare_purge(request);
   if (!prepared && is_object_damage(prepared.error()))
     prepared.error().message +=
         "; if that persists, run `fenceline verify`, and see docs/recovery.md";
   CO_ASSIGN_OR_RETURN(PurgePlan plan, std::move(prepared));
-  bool has_all_orphans = false;
-  if (may_have_orphans) {
-    CO_ASSIGN_OR_RETURN(has_all_orphans, co_await add_orphans(plan, state->first_open_transaction));
-  } else if (!plan.damaged_objects.empty()) {
-    HistoryStep step(*catalog_.get_history());
-    step.update.mutable_index()->set_has_orphans(true);
-    CO_RETURN_IF_ERROR(co_await commit_step(std::move(step), nullptr));
-    co_return co_await run_purge(request);
-  }
+  require_orphan_search(*plan.step.update.mutable_index(), options_.read_wall_clock());
   // The first record ends the versions. Children precede their parents, so that a repetition of an
   // interrupted purge finds the objects that remain.
   std::vector<Garbage> garbage = std::exchange(plan.step.garbage, {});
   // A purge is complete once its batch has left the queue, whose earlier batches can have the
-  // erased values. So it needs a batch. No object has epoch 0.
-  if (garbage.empty()) garbage.push_back({{ObjectId{.kind = ObjectKind::kBlock}}});
+  // erased values. So it needs a batch.
+  if (garbage.empty()) garbage.push_back(kPlaceholderGarbage);
   std::span<const Garbage> remaining(garbage);
   if (!request.cancellation->try_begin_commit()) co_return make_cancellation_error();
   CO_RETURN_IF_ERROR(co_await commit_purge_step(std::move(plan.step), remaining));
@@ -157,11 +158,6 @@ Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) 
   }
   while (status && !remaining.empty())
     status = co_await commit_purge_step(HistoryStep(*catalog_.get_history()), remaining);
-  if (status && has_all_orphans && state->index->has_orphans()) {
-    HistoryStep step(*catalog_.get_history());
-    step.update.mutable_index()->clear_has_orphans();
-    status = co_await commit_step(std::move(step), nullptr);
-  }
   if (status) co_return std::move(plan.report);
   co_return make_error(ErrorCode::kCommitOutcomeUnknown,
                        "the purge has ended the former versions, but is incomplete: {}; repeat it",

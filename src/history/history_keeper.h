@@ -8,8 +8,8 @@
 
 #include "catalog/catalog.h"
 #include "common/event.h"
+#include "history/orphan_searcher.h"
 #include "history/purge_request.h"
-#include "log/garbage_queue.h"
 #include "replication/commit_log.h"
 #include "replication/replication_status.h"
 
@@ -26,8 +26,10 @@ struct HistoryOptions {
   std::function<absl::Time()> read_wall_clock;
   /// Commits a version of the table without merged index segments.
   std::function<Task<Status>(TableEntry)> drop_merged_segments;
-  /// Optional. Without it, the search for orphans also returns the queued garbage.
-  std::function<Task<GarbageQueue>()> fetch_garbage_queue;
+  /// Optional. Without it, no search for orphans runs.
+  LogStateSource fetch_log_state;
+  /// See `OrphanSearcher`.
+  Duration orphan_search_interval = std::chrono::minutes(10);
 };
 
 /// Runs the steps of history_step.h, one at a time, while this server is the primary. It keeps no
@@ -57,11 +59,10 @@ class HistoryKeeper {
   };
 
   Task<Status> run_due_steps();
+  /// Logs the result of a finished search for orphans, and starts the next one if it is due.
+  Task<Status> advance_orphan_search();
   /// Drops merged segments, and changes nothing else.
   Task<Result<PurgePlan>> prepare_purge(const PurgeRequest& request);
-  /// No reference shows whose rows an orphan has, so each purge takes all. Returns whether no
-  /// later purge needs to search.
-  Task<Result<bool>> add_orphans(PurgePlan& plan, TransactionId end);
   Task<Result<PurgeReport>> run_purge(const PurgeRequest& request);
   /// Logs `step` with the first part of `garbage`, and removes that part.
   Task<Status> commit_purge_step(HistoryStep step, std::span<const Garbage>& garbage);
@@ -82,6 +83,8 @@ class HistoryKeeper {
   /// A purge interrupts the wait, and must not start it again.
   std::optional<Deadline> poll_deadline_;
   TimePoint next_warning_time_;
+  OrphanSearcher orphan_searcher_{reader_, writer_, replication_, options_.fetch_log_state,
+                                  options_.orphan_search_interval};
   std::deque<QueuedPurge> purge_requests_;
   std::shared_ptr<Event> purge_requested_ = std::make_shared<Event>();
 };

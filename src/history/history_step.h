@@ -26,6 +26,9 @@ struct HistoryStep {
 /// The number of garbage entries at which a step ends, so that its slot has about 2 MB.
 inline constexpr std::size_t kMaxStepGarbageCount = 1 << 16;
 
+/// Gives a purge a batch in the garbage queue, if it has no other. No object has epoch 0.
+inline constexpr Garbage kPlaceholderGarbage{{ObjectId{.kind = ObjectKind::kBlock}}};
+
 // segment_step.cpp
 bool is_segment_due(const HistoryState& state, std::size_t segment_commit_count);
 /// Moves recent commits to a new segment, which `transaction` uploads.
@@ -56,8 +59,6 @@ struct PurgePlan {
   /// The tables whose merged index segments may have the keys of purged rows. If there is one,
   /// `step` is unusable: drop those segments, and plan again with these as `cleared_tables`.
   std::vector<TableEntry> merged_tables;
-  /// The garbage has these without their children, which only a search for orphans finds.
-  std::vector<Garbage> damaged_objects;
 };
 /// Ends the former versions of the named tables of `find_purge_scope`. So end those of each table
 /// that has held their rows or referenced one of their objects, or whose merged segments may have

@@ -1,29 +1,38 @@
 #pragma once
 
-#include <optional>
+#include <functional>
 #include <vector>
 
 #include "history/history_reader.h"
-#include "log/garbage_queue.h"
+#include "log/log_state.h"
 
 namespace fenceline {
 
 struct Orphans {
   std::vector<Garbage> objects;
-  /// Former versions have objects that no commit has unlinked. Their release leaves more orphans.
-  bool has_future_orphans = false;
+  /// False if there are more than the garbage queue can take at once.
+  bool is_complete = true;
+  /// Of the state that references none of `objects`. A takeover can replace the last slot of that
+  /// state, so only a record of this epoch may make garbage of them.
+  Epoch epoch;
 };
 
-/// Lists the bucket, and returns the objects of the transactions before `end` that no table, no
-/// unreleased history and no entry of `queue` references. The snapshot of `reader` must have each
-/// commit of those transactions. Reads all metadata. `damaged_objects` are garbage that the caller
-/// deletes without its children, so they reference nothing, even if another read succeeds.
+/// Returns the present state of the log.
+using LogStateSource = std::function<Task<LogState>()>;
+
+/// Lists the bucket, and returns the objects of decided transactions that no table, no unreleased
+/// history and no queued garbage references. Reads all metadata, while the log may advance.
 ///
-/// Returns nothing if a damaged object hides references, or if there are over `max_count`.
-Task<Result<std::optional<Orphans>>> find_orphaned_objects(const HistoryReader& reader,
-                                                           const GarbageQueue& queue,
-                                                           std::vector<Garbage> damaged_objects,
-                                                           ObjectWriter& lister, TransactionId end,
-                                                           std::size_t max_count);
+/// Invariant: a commit links only its own uploads, and objects of the versions that are readable
+/// before it. So an object that one state neither references nor awaits is never live again.
+///
+/// Race: an object is collected before the search has read it, but a later version references its
+/// children. The marking therefore continues with a newer state, until it has all of one state.
+///
+/// Errors: kNotFound or kCorruptData if a damaged object hides references of a readable version;
+/// kQueryCanceled once `is_canceled`; those of the store.
+Task<Result<Orphans>> find_orphaned_objects(ObjectLoader load_object, ObjectWriter& lister,
+                                            LogStateSource fetch_state,
+                                            std::function<bool()> is_canceled);
 
 }  // namespace fenceline

@@ -45,7 +45,8 @@ struct PurgeReport {
   std::vector<QualifiedName> other_tables;
   /// The existing tables that had `name`, and keep their former versions.
   std::vector<QualifiedName> renamed_tables;
-  /// Objects were lost, and the purge could not find the orphans that this has left.
+  /// A table still references an object that a recovery point has given up. That prevents the
+  /// search for orphans.
   bool keeps_orphans = false;
 };
 

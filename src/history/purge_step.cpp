@@ -73,6 +73,7 @@ class PurgePlanner {
           co_await run_concurrently(entries.size(), kMaxConcurrentReads, start_check));
       if (!plan.merged_tables.empty()) co_return plan;
     }
+    CO_ASSIGN_OR_RETURN(plan.report.keeps_orphans, co_await has_current_loss());
     CO_ASSIGN_OR_RETURN(plan.step.garbage, co_await select_garbage());
     // `mark_table` has read these intact, so the purge must not give up their children.
     for (const Garbage& damaged : retained_objects_.get_damaged_garbage()) {
@@ -81,9 +82,6 @@ class PurgePlanner {
                            "the store has returned an intact object of the history as corrupt; "
                            "retry the statement");
     }
-    plan.damaged_objects = damaged_roots_;
-    std::ranges::copy(retained_objects_.get_damaged_garbage(),
-                      std::back_inserter(plan.damaged_objects));
     if (plan.step.garbage.size() > kMaxPurgedObjectCount) co_return make_size_error();
     plan.step.update.set_max_restore_lsn(snapshot_.get_lsn().value);
     proto::HistoryIndex& index = *plan.step.update.mutable_index();
@@ -211,6 +209,32 @@ class PurgePlanner {
     co_return Status();
   }
 
+  /// Whether a current version references a lost object that has children.
+  Task<Result<bool>> has_current_loss() const {
+    if (std::ranges::none_of(*state_.lost_objects, has_child_objects, &ObjectId::kind))
+      co_return false;
+    std::vector<Task<Result<bool>>> searches;
+    for (const TableEntry* entry : snapshot_.list_tables())
+      searches.push_back(has_lost_parent(entry->version));
+    CO_ASSIGN_OR_RETURN(const auto results,
+                        co_await await_all(std::move(searches), kMaxConcurrentReads));
+    co_return std::ranges::contains(results, true);
+  }
+
+  /// Reads no manifest that a recovery point has found intact.
+  Task<Result<bool>> has_lost_parent(ObjectReference root) const {
+    if (root.id.kind == ObjectKind::kManifest && !state_.lost_objects->contains(root.id))
+      co_return false;
+    const auto children = co_await load_child_objects(reader_.get_loader(), root);
+    if (!children && is_object_damage(children.error())) co_return true;
+    CO_RETURN_IF_ERROR(children);
+    for (const ObjectReference& child : *children) {
+      CO_ASSIGN_OR_RETURN(const bool has_loss, co_await has_lost_parent(child));
+      if (has_loss) co_return true;
+    }
+    co_return false;
+  }
+
   void add_purged_table(ConnectedTable& table) {
     table.is_purged = true;
     purged_objects_.add_marks(table.readable_objects);
@@ -253,7 +277,7 @@ class PurgePlanner {
         const Result<bool> is_purged = co_await has_only_purged_children(root);
         if (!is_purged && is_purged.error().code == ErrorCode::kCorruptData) {
           // Never as a tree: another read can succeed, and yield the objects of an unmarked table.
-          older_candidates.push_back(damaged_roots_.emplace_back(root));
+          older_candidates.push_back({root});
           continue;
         }
         CO_RETURN_IF_ERROR(is_purged);
@@ -300,7 +324,6 @@ class PurgePlanner {
   const bool has_transfers_;
   const std::set<TableId> cleared_tables_;
   PurgeScope scope_;
-  std::vector<Garbage> damaged_roots_;
   std::map<TableId, ConnectedTable> tables_;
   /// The objects of the purged tables, those of their current versions too.
   ObjectMarks purged_objects_{reader_.get_loader()};

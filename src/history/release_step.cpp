@@ -77,8 +77,7 @@ class ReleasePlanner {
   /// without its children, so that tree must not stand for an object that a later commit unlinks.
   using CandidateLists = std::map<std::ptrdiff_t, std::vector<Garbage>, std::greater<>>;
 
-  void report_damage(const Error& error) {
-    step_.update.mutable_index()->set_has_orphans(true);
+  static void report_damage(const Error& error) {
     spdlog::error(
         "keeping objects of the expired history: {}; `fenceline verify` lists them as orphans",
         error.message);

@@ -109,8 +109,6 @@ struct HistoryState {
       std::make_shared<std::set<std::string>>();
   /// The purges whose garbage is not yet deleted. `LogState` derives it from its queue.
   std::size_t uncollected_purge_count = 0;
-  /// Likewise derived: each earlier transaction has committed, or never will. Can be outdated.
-  TransactionId first_open_transaction;
 };
 
 bool has_restore(const proto::CommitDescription& description);

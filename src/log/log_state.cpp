@@ -71,7 +71,8 @@ Status apply_history_update(LogState& state, const proto::LogRecord& record) {
   state.history.apply_update(update);
   proto::GarbageBatch garbage;
   *garbage.mutable_objects() = record.garbage();
-  if (update.has_purged_garbage()) garbage.set_purge_number(update.index().purge_count());
+  garbage.set_purge_number(update.has_purged_garbage() ? update.index().purge_count()
+                                                       : update.orphan_purge_number());
   finish_transaction(state, record.transaction_sequence(), std::move(garbage));
   return {};
 }
@@ -157,7 +158,6 @@ Result<std::vector<Commit>> LogState::apply_slot(const proto::LogSlot& slot,
       epoch.committed_sequences.begin(),
       epoch.committed_sequences.lower_bound(epoch.lowest_open_sequence));
   history.uncollected_purge_count = garbage.get_purge_count();
-  history.first_open_transaction = {get_epoch(), epoch.lowest_open_sequence};
   last_checksum = compute_checksum(bytes.get_view());
   ++next_slot;
   return commits;
@@ -193,6 +193,17 @@ proto::LogSlot LogState::make_takeover_slot(Epoch epoch, std::uint64_t writer_id
   record.set_type(proto::LogRecord::TAKEOVER);
   record.set_primary_address(primary_address);
   return slot;
+}
+
+bool may_be_open(const LogState& state, TransactionId transaction) {
+  if (state.epochs.empty() || transaction.epoch != state.get_epoch()) return false;
+  const EpochState& epoch_state = state.epochs.at(transaction.epoch);
+  return transaction.sequence >= epoch_state.lowest_open_sequence &&
+         !epoch_state.committed_sequences.contains(transaction.sequence);
+}
+
+bool is_decided(const LogState& state, const ObjectId& object) {
+  return object.transaction.epoch <= state.get_epoch() && !may_be_open(state, object.transaction);
 }
 
 Checkpoint encode_checkpoint(const LogState& state) {

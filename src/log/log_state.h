@@ -61,6 +61,11 @@ struct LogState {
   HistoryState history;
 };
 
+/// Whether `transaction` belongs to the last epoch of `state`, and can have been open at its end.
+bool may_be_open(const LogState& state, TransactionId transaction);
+/// Whether the transaction of `object` has committed or failed by the end of `state`.
+bool is_decided(const LogState& state, const ObjectId& object);
+
 struct Checkpoint {
   proto::CheckpointPointer pointer;
   SharedBytes snapshot;

@@ -75,12 +75,12 @@ class Reincarnation {
       spdlog::warn("dropping table {}", format_table_name(point.state, table));
       drop_lost_table(point.state, table);
     }
-    const bool needs_sweep = pointer.message && pointer.message->needs_sweep();
-    if (needs_sweep)
-      spdlog::warn("the backup may keep purged objects; delete the orphans that `verify` lists");
-    if (needs_sweep || !losses.damaged_tables.empty() || losses.intact_history_lsn) {
+    if (pointer.message && pointer.message->needs_sweep() &&
+        point.state.history.index->purge_count() > 0) {
+      // The backup may have kept purged objects, so the first primary searches for them.
       const auto index = std::make_shared<proto::HistoryIndex>(*point.state.history.index);
-      index->set_has_orphans(true);
+      index->set_orphan_search_end_time(
+          std::max(index->orphan_search_end_time(), absl::ToUnixMicros(absl::Now())));
       point.state.history.index = index;
     }
     if (losses.intact_history_lsn) {

@@ -71,17 +71,6 @@ bool is_store_failure(const Error& error) {
                                error.code);
 }
 
-bool may_be_open(const LogState& state, TransactionId transaction) {
-  if (state.epochs.empty() || transaction.epoch != state.get_epoch()) return false;
-  const EpochState& epoch_state = state.epochs.at(transaction.epoch);
-  return transaction.sequence >= epoch_state.lowest_open_sequence &&
-         !epoch_state.committed_sequences.contains(transaction.sequence);
-}
-
-bool is_decided(const LogState& state, const ObjectId& object) {
-  return object.transaction.epoch <= state.get_epoch() && !may_be_open(state, object.transaction);
-}
-
 bool has_transactions(const EpochState& epoch) {
   return epoch.lowest_open_sequence > 0 || !epoch.committed_sequences.empty();
 }

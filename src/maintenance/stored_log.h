@@ -20,10 +20,6 @@ struct AuditedLog {
   bool has_running_primary = false;
 };
 
-/// Whether `transaction` belongs to the last epoch of `state`, and can have been open at its end.
-bool may_be_open(const LogState& state, TransactionId transaction);
-/// Whether the transaction of `object` has committed or failed by the end of `state`.
-bool is_decided(const LogState& state, const ObjectId& object);
 /// The fence of an interrupted reincarnation begins an epoch without any.
 bool has_transactions(const EpochState& epoch);
 

@@ -634,9 +634,9 @@ Task<Result<Lsn>> ReplicationNode::fetch_latest_lsn(Deadline deadline) {
                        lsn ? lsn->error().message : "timeout");
 }
 
-Task<GarbageQueue> ReplicationNode::fetch_garbage_queue() {
-  const AsyncValue<GarbageQueue> result;
-  post_event([this, result] { result.set(node_->get_log().get_state().garbage); });
+Task<LogState> ReplicationNode::fetch_log_state() {
+  const AsyncValue<LogState> result;
+  post_event([this, result] { result.set(node_->get_log().get_state()); });
   co_return co_await result.wait();
 }
 

@@ -80,8 +80,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   Task<> wait_for_last_probes() const;
   /// See `ProtocolNode::expire_commits`.
   Task<bool> expire_commits();
-  /// Returns a copy of what awaits collection.
-  Task<GarbageQueue> fetch_garbage_queue();
+  /// Returns a copy.
+  Task<LogState> fetch_log_state();
 
   Result<std::shared_ptr<TransactionTicket>> begin_transaction() override;
   void propose_commit(TransactionId id, CommitProposal proposal) override;

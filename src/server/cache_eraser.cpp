@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "cache/disk_tier.h"
@@ -56,13 +57,16 @@ Task<> CacheEraser::follow_purges() {
     const std::shared_ptr<const HistoryState> history = catalog_.get_history();
     const std::uint64_t purge_count = history->index->purge_count();
     const std::pair counts(purge_count, purge_count - history->uncollected_purge_count);
-    if (std::exchange(known_counts, counts) == counts) continue;
-    if (disk_ != nullptr) {
-      co_await erase_files();
+    const bool has_new_counts = std::exchange(known_counts, counts) != counts;
+    if (has_new_counts && disk_ != nullptr) co_await erase_files();
+    // An orphan can have an erased value too.
+    const std::uint64_t complete_count =
+        std::min(counts.second, purge_count - history->index->unsearched_purge_count());
+    if ((has_new_counts || complete_count != recorded_purge_count_) && disk_ != nullptr) {
       // If this write fails, the next start erases again.
-      std::ofstream(count_path_) << counts.second << ' ' << incarnation_.value;
+      std::ofstream(count_path_) << complete_count << ' ' << incarnation_.value;
     }
-    recorded_purge_count_ = counts.second;
+    recorded_purge_count_ = complete_count;
   }
 }
 

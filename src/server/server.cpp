@@ -396,13 +396,13 @@ class Server {
       const ProtocolOptions& protocol = options_.replication.protocol;
       history_keeper_.emplace(
           *catalog_, *store_, *writer_, *replication_, *replication_,
-          HistoryOptions{
-              .retention = protocol.history_retention,
-              .damage_timeout = std::max<Duration>(protocol.retention, 10s),
-              .read_wall_clock = get_server_time,
-              .drop_merged_segments =
-                  std::bind_front(commit_merged_segment_drop, std::ref(*transactions_)),
-              .fetch_garbage_queue = [this] { return replication_->fetch_garbage_queue(); }});
+          HistoryOptions{.retention = protocol.history_retention,
+                         .damage_timeout = std::max<Duration>(protocol.retention, 10s),
+                         .read_wall_clock = get_server_time,
+                         .drop_merged_segments =
+                             std::bind_front(commit_merged_segment_drop, std::ref(*transactions_)),
+                         .fetch_log_state = [this] { return replication_->fetch_log_state(); },
+                         .orphan_search_interval = std::max<Duration>(protocol.retention, 2s)});
     }
     history_.emplace(*catalog_, *replication_, history_keeper_ ? &*history_keeper_ : nullptr,
                      history_loop_.get_executor());

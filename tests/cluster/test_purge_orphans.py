@@ -2,10 +2,11 @@
 
 import pytest
 from psycopg.errors import SerializationFailure
-from support.backup import Backup
+from support.backup import Backup, read_objects, write_objects
 from support.erasure import INDEXED_SECRET as SECRET
 from support.erasure import count_erased_purges, find_stored_secrets
 from support.history_damage import purge_after_damage, recover_from_loss
+from support.server import fetch_metrics
 from support.store_emulator import BUCKET
 from support.waiting import wait_until
 
@@ -57,18 +58,7 @@ def test_purge_erases_the_blocks_of_a_damaged_unused_manifest(start_cluster):
     cluster.wait_for_collection()
 
 
-@pytest.mark.parametrize(
-    "retention",
-    [
-        "0",
-        pytest.param(
-            "1ms",
-            marks=pytest.mark.xfail(
-                reason="J105: the collector records no loss", strict=True, raises=TimeoutError
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("retention", ["0", "1ms"])
 def test_purge_erases_the_blocks_of_a_manifest_that_the_collector_has_missed(
     start_cluster, retention
 ):
@@ -151,4 +141,47 @@ def test_corrupt_reads_of_a_former_version_leave_no_erased_value(start_cluster, 
             for fault in faults:
                 cluster.store.remove_fault(fault)
             writer.execute("ALTER TABLE customers PURGE HISTORY")
+    wait_until(lambda: not find_stored_secrets(store))
+
+
+def test_purge_is_not_counted_while_damage_hides_references(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    store = Backup(cluster, "database")
+    with cluster.connect() as writer:
+        writer.execute(f"{CREATE_TABLES}; {LOAD.format('kept')}")
+        (key,) = wait_until(lambda: list_sorted_manifests(store))
+        manifest = read_objects(store, key)
+        store.s3.delete_object(Bucket=BUCKET, Key=f"{store.prefix}/{key}")
+        writer.execute("ALTER TABLE other PURGE HISTORY")
+    url = cluster.http_urls["candidate-1"]
+    wait_until(lambda: fetch_metrics(url)["fenceline_history_failures_total"] >= 2)
+    assert count_erased_purges(cluster, "candidate-1") == 0
+    write_objects(store, manifest)
+    wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
+    result = cluster.run_offline_command("verify")
+    assert result.returncode == 0, result.stdout
+
+
+@pytest.mark.emulator
+def test_merge_that_outlasts_the_erasure_of_all_rows_is_discarded(start_cluster):
+    cluster = start_cluster(*OPTIONS, "--migration-interval=20ms", replicas=0)
+    store = Backup(cluster, "database")
+    additions = ", ".join(f"ADD PARTITION p{month} FOR VALUES IN ({month})" for month in range(4))
+    with cluster.connect() as writer:
+        writer.execute(
+            f"""CREATE TABLE logins (login text, month int, code int, PRIMARY KEY (login, month))
+            PARTITION BY LIST (month);
+            CREATE INDEX ON logins (code); ALTER TABLE logins {additions}"""
+        )
+        hold = cluster.store.add_fault("hold_after", method="PUT", key="*.summary")
+        # An index page packs the first 32 bytes of a key.
+        writer.execute(
+            f"""INSERT INTO logins SELECT repeat('x', 32) || '{SECRET}' || md5(id::text), id % 4,
+            id * 7919 % 1000003 FROM generate_series(1, 80000) id"""
+        )
+        wait_until(lambda: cluster.store.get_fault(hold)["held"])
+        writer.execute("DELETE FROM logins")
+        writer.execute("VACUUM FULL logins")
+        writer.execute("ALTER TABLE logins PURGE HISTORY")
+    cluster.store.remove_fault(hold)
     wait_until(lambda: not find_stored_secrets(store))

@@ -1,13 +1,9 @@
 """Expected failures. The fix of each bug moves its test to the file of its subject."""
 
-import contextlib
 import struct
 
 import psycopg
 import pytest
-from support.backup import Backup
-from support.erasure import INDEXED_SECRET, count_erased_purges, find_stored_secrets
-from support.waiting import wait_until
 
 pytestmark = [pytest.mark.emulator, pytest.mark.uninstrumented("reproduces open bugs")]
 RECURSION = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r)"
@@ -33,27 +29,6 @@ def fetch_value(connection, query):
 def test_unbounded_recursion_ends_with_its_answer(cluster, query):
     with cluster.connect(options="-c statement_timeout=2s") as connection:
         assert fetch_value(connection, f"{RECURSION} {query}") is True
-
-
-@expect_failure("F614: only the sender of an upload repeats its deletion")
-def test_late_duplicate_upload_keeps_no_erased_value(start_cluster):
-    cluster = start_cluster("--retention=0s", "--history-retention=168h", replicas=0, standbys=1)
-    database = Backup(cluster, "database")
-    with cluster.connect() as writer:
-        writer.execute("CREATE TABLE customers (email text)")
-        fault = cluster.store.add_fault("late_write", method="PUT", key="*.parquet", count=1)
-        writer.execute("INSERT INTO customers VALUES (%s)", [INDEXED_SECRET])
-        key = cluster.store.get_fault(fault)["last_request"].split()[-1]
-        writer.execute("TRUNCATE customers")
-        writer.execute("ALTER TABLE customers PURGE HISTORY")
-    wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
-    cluster.send_signal("candidate-1")
-    wait_until(lambda: cluster.wait_for_primary() == "candidate-2")
-    cluster.store.remove_fault(fault)
-    wait_until(lambda: cluster.store.list_keys(key))
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: not find_stored_secrets(database), timeout_s=5)
-    assert not find_stored_secrets(database)
 
 
 @expect_failure("H202: the size of a binary value does not exclude the former type")

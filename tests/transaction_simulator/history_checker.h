@@ -27,6 +27,8 @@ class HistoryChecker {
   /// Follows each purge of `name`, which was requested at `request_lsn`. If it has succeeded, no
   /// readable version may reference a former object of its tables from now on.
   void record_purge(const QualifiedName& name, Lsn request_lsn, bool has_succeeded);
+  /// No readable version may reference `object` from now on.
+  void record_orphan(const ObjectId& object) { garbage_.insert(object); }
   /// Returns a key that should have been deleted by now, if there is one. Once `is_expired`, that
   /// is each object that no current version references.
   std::optional<std::string> find_uncollected_key(bool is_expired);

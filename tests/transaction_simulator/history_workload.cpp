@@ -190,6 +190,23 @@ Task<> HistoryWorkload::run_purges() {
   }
 }
 
+Task<> HistoryWorkload::run_orphan_searches() {
+  const Duration max_delay = scheduler_.draw_duration(5s) + 100ms;
+  const std::function<bool()> is_canceled = [this] { return environment_.is_workload_over; };
+  while (!is_canceled()) {
+    co_await environment_.wait_for_delay(scheduler_.draw_duration(max_delay));
+    const std::optional<std::size_t> primary = find_primary();
+    if (!primary) continue;
+    Server& server = servers_[*primary];
+    const LogStateSource fetch_state = [&] { return make_ready_task(server.get_log_state()); };
+    const Result<Orphans> orphans = co_await find_orphaned_objects(
+        make_store_loader(server.get_store()), server.get_store(), fetch_state, is_canceled);
+    if (!orphans) continue;
+    environment_.count_event("orphan_searches");
+    for (const Garbage& orphan : orphans->objects) checker_.record_orphan(orphan.object.id);
+  }
+}
+
 Task<> HistoryWorkload::wait_for_collection() {
   const Deadline deadline = make_deadline(kCollectionTimeout);
   while (const auto key = checker_.find_uncollected_key(retention_ < kCollectionTimeout)) {

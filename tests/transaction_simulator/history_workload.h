@@ -18,6 +18,8 @@ class HistoryWorkload {
   /// Each of these ends with the workload.
   Task<> run_writer();
   Task<> run_purges();
+  /// Deletes nothing, so that the orphans which a purge or a release leaves are still noticed.
+  Task<> run_orphan_searches();
   /// Follows the workload, and ends once the bucket has exactly what it should. Stops the keepers.
   Task<> wait_for_collection();
 

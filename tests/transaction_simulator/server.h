@@ -24,6 +24,7 @@ class Server final : public CommitLog, public ReplicationStatus, private Protoco
   const SessionServices& get_services() const { return services_; }
   FaultyStore& get_store() { return store_; }
   Lsn get_lsn() const { return catalog_.get_snapshot()->get_lsn(); }
+  const LogState& get_log_state() { return node_->get_log().get_state(); }
   void step_down();
   void set_held_ordinal(std::uint64_t ordinal) {
     if (ProtocolNode::Term* term = node_->get_term()) term->collector.set_held_ordinal(ordinal);

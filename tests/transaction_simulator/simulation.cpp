@@ -80,6 +80,7 @@ class Simulation {
     environment_.defect = defect;
     start_task(inject_faults());
     start_task(workload.run_purges());
+    start_task(workload.run_orphan_searches());
     BackupWorkload backup(environment_, bucket_, servers_, workload.get_checker());
     start_task(backup.run_backups());
     start_task(backup.run_promotion());

@@ -212,8 +212,8 @@ Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
   }
   if (report->keeps_orphans) {
     environment.notices.push_back(
-        {.message = "the bucket may have orphans, which the purge could not delete; run `fenceline "
-                    "verify`, remove the damage that it reports, and purge again"});
+        {.message = "the search for orphans and fenceline_erased_purges wait until the damage that "
+                    "`fenceline verify` reports is removed"});
   }
   for (const QualifiedName& name : report->renamed_tables) {
     environment.notices.push_back(
