@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/partition_names.h"
 #include "catalog/table_version.h"
 #include "common/concurrency.h"
 #include "history/row_lineage.h"
@@ -30,10 +31,13 @@ struct NameUses {
   std::string parent_name;
 };
 
-/// The last version of a dropped table.
-struct DroppedVersion {
+/// A readable version of a table that may have had a partition with one of the names.
+struct FormerParent {
+  TableId id;
   QualifiedName name;
-  ObjectReference object;
+  ObjectReference version;
+  /// Whether that partition can have been a table.
+  bool may_have_partition_table = false;
 };
 
 class ScopeSearch {
@@ -52,9 +56,9 @@ class ScopeSearch {
       return true;
     };
     CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
-    CO_RETURN_IF_ERROR(co_await add_dropped_parents());
+    CO_RETURN_IF_ERROR(co_await add_former_parents());
     CO_ASSIGN_OR_RETURN(const NameUses uses, select_name());
-    PurgeScope scope{uses.name, uses.named_tables};
+    PurgeScope scope{uses.name, uses.named_tables, std::move(parent_names_)};
     for (const TableId id : uses.renamed_tables)
       scope.renamed_tables.push_back(snapshot_.find_table(id)->name);
     std::set<TableId> holders = uses.named_tables;
@@ -114,7 +118,8 @@ class ScopeSearch {
     for (const proto::TableChange& change : commit.undo_changes()) {
       add_former_name(TableId{change.table_id()}, change.new_entry().schema(),
                       change.new_entry().name());
-      add_dropped_version(change, Lsn{commit.lsn()});
+      if (const auto parent = find_former_parent(change, Lsn{commit.lsn()}))
+        former_parents_[{parent->id, parent->name, false}] = *parent;
     }
     for (const proto::DroppedTable& table : description.dropped_tables())
       add_former_name(TableId{table.table_id()}, table.schema(), table.name());
@@ -122,6 +127,11 @@ class ScopeSearch {
       for (const proto::HistoryOperation& operation : transaction.operations()) {
         add_former_name(TableId{operation.table_id()}, operation.schema(), operation.table_name());
         if (operation.operation() == kPartitionDrop) add_partition_name(commit, operation);
+        const TableId table{operation.table_id()};
+        if (operation.rows_before() > 0 && Lsn{commit.lsn()} > state_.get_purge_lsn(table) &&
+            find_uses(operation.schema(), operation.partition_name()) != nullptr) {
+          parents_with_rows_.insert(table);
+        }
       }
     }
   }
@@ -132,6 +142,11 @@ class ScopeSearch {
     if (uses == nullptr) return;
     const TableEntry* parent = snapshot_.find_table(TableId{operation.table_id()});
     uses->parent_name = parent != nullptr ? parent->name.name : operation.table_name();
+    for (const proto::TableChange& change : commit.undo_changes()) {
+      if (change.table_id() != operation.table_id()) continue;
+      if (const auto former = find_former_parent(change, Lsn{commit.lsn()}))
+        former_parents_[{former->id, former->name, true}] = *former;
+    }
     if (has_row_transfers(commit)) return;
     // The table of a DETACH, if the same transaction has dropped it.
     for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
@@ -143,39 +158,52 @@ class ScopeSearch {
     }
   }
 
-  void add_dropped_version(const proto::TableChange& change, Lsn lsn) {
+  /// `change` undoes the commit at `lsn`.
+  std::optional<FormerParent> find_former_parent(const proto::TableChange& change, Lsn lsn) const {
     const TableId id{change.table_id()};
-    const QualifiedName name{change.new_entry().schema(), change.new_entry().name()};
-    const auto has_schema = [&](const NameUses& uses) { return uses.name.schema == name.schema; };
-    if (snapshot_.find_table(id) != nullptr || std::ranges::none_of(name_uses_, has_schema) ||
-        lsn <= state_.get_purge_lsn(id)) {
-      return;
-    }
-    if (const auto version = decode_reference(change.new_entry().version()))
-      dropped_versions_[id] = {name, *version};
+    const proto::TableEntry& entry = change.new_entry();
+    const auto uses = std::ranges::find_if(
+        name_uses_, [&](const NameUses& other) { return other.name.schema == entry.schema(); });
+    const auto version = decode_reference(entry.version());
+    if (uses == name_uses_.end() || !version || lsn <= state_.get_purge_lsn(id))
+      return std::nullopt;
+    const std::string& name = uses->name.name;
+    const bool may_have_partition_table =
+        (name != entry.name() && name.starts_with(entry.name())) ||
+        std::ranges::contains(entry.index_names(), name);
+    if (!may_have_partition_table && snapshot_.find_table(id) != nullptr) return std::nullopt;
+    return FormerParent{id, {entry.schema(), entry.name()}, *version, may_have_partition_table};
   }
 
-  /// No commit names the partitions that are dropped with their table.
-  Task<Status> add_dropped_parents() {
-    const auto is_known = [](const NameUses& uses) { return !uses.named_tables.empty(); };
-    if (std::ranges::any_of(name_uses_, is_known)) co_return Status();
-    const auto versions = dropped_versions_ | std::views::values | std::ranges::to<std::vector>();
-    const auto start_search = [&](std::size_t index) {
-      return add_dropped_parent(versions[index]);
-    };
-    co_return co_await run_concurrently(versions.size(), kMaxConcurrentReads, start_search);
+  /// No commit names the partitions that are dropped with their table, or tells which are tables.
+  Task<Status> add_former_parents() {
+    const bool is_known = std::ranges::any_of(
+        name_uses_, [](const NameUses& uses) { return !uses.named_tables.empty(); });
+    auto parents = former_parents_ | std::views::values | std::ranges::to<std::vector>();
+    std::erase_if(parents, [&](const FormerParent& parent) {
+      return is_known && !parent.may_have_partition_table;
+    });
+    const auto start_search = [&](std::size_t index) { return add_former_parent(parents[index]); };
+    co_return co_await run_concurrently(parents.size(), kMaxConcurrentReads, start_search);
   }
 
-  Task<Status> add_dropped_parent(const DroppedVersion& table) {
+  Task<Status> add_former_parent(const FormerParent& table) {
+    if (state_.lost_objects->contains(table.version.id)) co_return Status();
+    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await reader_.get_loader()(table.version));
+    CO_ASSIGN_OR_RETURN(const auto stored, decode_table_version(bytes.get_view()));
+    const TableEntry* current = snapshot_.find_table(table.id);
+    const std::string& parent_name = (current != nullptr ? current->name : table.name).name;
     const auto add_names = [&](const PartitionPage& page) {
       for (const PartitionView& partition : page.list_views()) {
-        if (NameUses* uses = find_uses(table.name.schema, partition.name))
-          uses->parent_name = table.name.name;
+        NameUses* uses = find_uses(table.name.schema, partition.name);
+        if (uses == nullptr) continue;
+        uses->parent_name = parent_name;
+        const bool has_rows =
+            !partition.content.is_empty() || parents_with_rows_.contains(table.id);
+        if (has_rows && is_partition_table(table.name.name, *stored.version.definition, partition))
+          parent_names_[table.id] = parent_name;
       }
     };
-    if (state_.lost_objects->contains(table.object.id)) co_return Status();
-    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await reader_.get_loader()(table.object));
-    CO_ASSIGN_OR_RETURN(const auto stored, decode_table_version(bytes.get_view()));
     for (const auto& page : stored.version.partitions.get_pages()) add_names(*page);
     for (const ObjectReference& reference : stored.pages) {
       if (state_.lost_objects->contains(reference.id)) continue;
@@ -222,12 +250,7 @@ class ScopeSearch {
     }
     NameUses expired;
     for (const NameUses& uses : name_uses_) {
-      if (!uses.parent_name.empty()) {
-        return make_error(ErrorCode::kWrongObjectType,
-                          "\"{}\" was a partition, whose history is that of table \"{}\"; purge "
-                          "the history of that table",
-                          uses.name.name, uses.parent_name);
-      }
+      if (!uses.parent_name.empty()) return make_partition_error(uses.name.name, uses.parent_name);
       if (expired.expired_tables.empty()) expired.name = uses.name;
       expired.expired_tables.insert(uses.expired_tables.begin(), uses.expired_tables.end());
     }
@@ -268,8 +291,12 @@ class ScopeSearch {
   const HistoryState& state_;
   const CatalogSnapshot& snapshot_;
   std::vector<NameUses> name_uses_;
-  /// Only the readable ones in the schemas of `name_uses_`.
-  std::map<TableId, DroppedVersion> dropped_versions_;
+  /// The last version under each name of a table, and with `true` the last one before the drop of
+  /// a partition with one of the names.
+  std::map<std::tuple<TableId, QualifiedName, bool>, FormerParent> former_parents_;
+  /// A readable commit has changed or dropped rows of such a partition.
+  std::set<TableId> parents_with_rows_;
+  std::map<TableId, std::string> parent_names_;
   TableGroups links_;
   /// The part of `links_` for which no commit names the partitions.
   TableGroups coarse_links_;
@@ -277,6 +304,13 @@ class ScopeSearch {
 };
 
 }  // namespace
+
+std::unexpected<Error> make_partition_error(std::string_view name, std::string_view parent_name) {
+  return make_error(ErrorCode::kWrongObjectType,
+                    "\"{}\" was a partition, whose history is that of table \"{}\"; purge the "
+                    "history of that table",
+                    name, parent_name);
+}
 
 Task<Result<PurgeScope>> find_purge_scope(const HistoryReader& reader,
                                           const std::vector<QualifiedName>& names,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -12,6 +13,9 @@ struct PurgeScope {
   QualifiedName name;
   /// The table that has `name`, and the dropped ones that had it within the history.
   std::set<TableId> named_tables;
+  /// With their names, the tables whose readable former versions have rows in a partition table
+  /// `name`.
+  std::map<TableId, std::string> former_parents;
   /// The other existing tables that had it. They are not purged for that reason.
   std::vector<QualifiedName> renamed_tables;
   /// The tables whose former versions can have rows that a named table has held.
@@ -24,10 +28,12 @@ struct PurgeScope {
   bool has_sharing_group = false;
 };
 
-/// `names` has the candidates in the order of search_path. Reads the history's segments, and no
-/// table. Without `has_transfers`, each table counts as an earlier one. So do `extra_tables`.
-/// Errors: kUndefinedTable; kObjectNotInPrerequisiteState if a dropped table's name precedes that
-/// of another table; kWrongObjectType for a dropped partition.
+std::unexpected<Error> make_partition_error(std::string_view name, std::string_view parent_name);
+
+/// `names` has the candidates in the order of search_path. Reads the history's segments, and the
+/// partition maps of possible parents. Without `has_transfers`, each table counts as an earlier
+/// one. So do `extra_tables`. Errors: kUndefinedTable; kObjectNotInPrerequisiteState if a dropped
+/// table's name precedes that of another table; kWrongObjectType for a dropped partition.
 Task<Result<PurgeScope>> find_purge_scope(const HistoryReader& reader,
                                           const std::vector<QualifiedName>& names,
                                           bool has_transfers,

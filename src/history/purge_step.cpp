@@ -62,6 +62,13 @@ class PurgePlanner {
       CO_ASSIGN_OR_RETURN(const bool is_stale, co_await has_stale_merged_segment(table));
       if (is_stale || cleared_tables_.contains(id)) add_purged_table(table);
     }
+    for (const auto& [id, parent_name] : scope_.former_parents) {
+      // `AS OF` would still read that partition, but its table may be unrelated to the named ones.
+      if (tables_.contains(id) && tables_.at(id).is_purged) continue;
+      std::unexpected<Error> refusal = make_partition_error(scope_.name.name, parent_name);
+      refusal.error().message += ", and then repeat this statement for the table of that name";
+      co_return refusal;
+    }
     PurgePlan plan{HistoryStep(state_), {scope_.name, {}, scope_.renamed_tables}};
     if (cleared_tables_.empty()) {
       // No group connects a former parent if its transfer has bypassed the history.

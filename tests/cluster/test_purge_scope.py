@@ -470,7 +470,6 @@ def test_purge_names_the_dropped_table_of_a_partition(writer, drop, partition_co
     writer.execute("ALTER TABLE IF EXISTS customers_1 PURGE HISTORY")
 
 
-@pytest.mark.xfail(reason="J709: a table of the name hides the dropped partition", strict=True)
 def test_purge_of_a_dropped_partition_is_refused_although_a_table_had_its_name(writer):
     writer.execute(f"{CREATE_TABLES} {DETACH.format(1)}")
     writer.execute("DROP TABLE customers_1")
@@ -479,3 +478,54 @@ def test_purge_of_a_dropped_partition_is_refused_although_a_table_had_its_name(w
     writer.execute("DROP TABLE customers_1")
     with expect_error("42809"):
         writer.execute("ALTER TABLE customers_1 PURGE HISTORY")
+
+
+@pytest.mark.parametrize("name", ["customers_2", "archive"])
+@pytest.mark.parametrize("drops_namesake", [False, True])
+@pytest.mark.parametrize(
+    "removal",
+    [
+        "DROP TABLE {0}",
+        "DELETE FROM customers; COMMIT; DROP TABLE {0}",
+        "DROP TABLE customers",
+        "TRUNCATE customers; COMMIT; DROP TABLE customers",
+    ],
+    ids=["partition", "emptied_partition", "parent", "emptied_parent"],
+)
+def test_purge_of_a_namesake_follows_that_of_the_former_parent(
+    writer, removal, drops_namesake, name
+):
+    partition_lsn = commit(
+        writer,
+        f"""{CREATE_TABLES} CREATE TABLE {name} PARTITION OF customers FOR VALUES IN (2);
+        INSERT INTO customers VALUES (2, 1)""",
+    )
+    writer.execute(removal.format(name))
+    table_lsn = commit(writer, f"CREATE TABLE {name} AS SELECT 1 AS id")
+    writer.execute(f"{'DROP TABLE' if drops_namesake else 'TRUNCATE'} {name}")
+    with expect_error("42809") as raised:
+        writer.execute(f"ALTER TABLE IF EXISTS {name} PURGE HISTORY")
+    assert 'table "customers"' in str(raised.value)
+    assert [count_past_rows(writer, name, lsn) for lsn in (partition_lsn, table_lsn)] == [1, 1]
+    writer.execute("ALTER TABLE customers PURGE HISTORY")
+    writer.execute(f"ALTER TABLE {name} PURGE HISTORY")
+    for lsn in (partition_lsn, table_lsn):
+        expect_purged(writer, name, lsn)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        """ALTER TABLE customers ADD PARTITION archive FOR VALUES IN (2);
+        INSERT INTO customers VALUES (2, 2); COMMIT;
+        ALTER TABLE customers DROP PARTITION archive""",
+        "CREATE TABLE archive PARTITION OF customers FOR VALUES IN (2); COMMIT; DROP TABLE archive",
+    ],
+    ids=["no_table", "no_rows"],
+)
+def test_purge_ignores_a_former_partition_whose_name_has_given_no_rows(writer, script):
+    lsn = commit(writer, f"{CREATE_TABLES} INSERT INTO customers VALUES (1, 1)")
+    writer.execute(script)
+    writer.execute("CREATE TABLE archive (id int)")
+    writer.execute("ALTER TABLE archive PURGE HISTORY")
+    assert count_past_rows(writer, "customers", lsn) == 1
