@@ -123,7 +123,8 @@ Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request
   const HistoryReader reader(make_store_loader(reader_), catalog_);
   const bool has_transfers = options_.retention != Duration();
   CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await plan_purge(reader, request.names, has_transfers));
-  if (plan.merged_tables.empty()) co_return plan;
+  if (!request.stops_at_stale_partitions) plan.report.stale_partitions.clear();
+  if (plan.merged_tables.empty() || !plan.report.stale_partitions.empty()) co_return plan;
   std::set<TableId> cleared_tables;
   for (const TableEntry& entry : plan.merged_tables) {
     if (request.cancellation->is_canceled()) co_return make_cancellation_error();
@@ -131,7 +132,10 @@ Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request
     cleared_tables.insert(entry.id);
   }
   const HistoryReader later_reader(make_store_loader(reader_), catalog_);
-  co_return co_await plan_purge(later_reader, request.names, has_transfers, cleared_tables);
+  CO_ASSIGN_OR_RETURN(
+      plan, co_await plan_purge(later_reader, request.names, has_transfers, cleared_tables));
+  plan.report.stale_partitions.clear();
+  co_return plan;
 }
 
 Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) {
@@ -140,6 +144,7 @@ Task<Result<PurgeReport>> HistoryKeeper::run_purge(const PurgeRequest& request) 
     prepared.error().message +=
         "; if that persists, run `fenceline verify`, and see docs/recovery.md";
   CO_ASSIGN_OR_RETURN(PurgePlan plan, std::move(prepared));
+  if (!plan.report.stale_partitions.empty()) co_return std::move(plan.report);
   require_orphan_search(*plan.step.update.mutable_index(), options_.read_wall_clock());
   // The first record ends the versions. Children precede their parents, so that a repetition of an
   // interrupted purge finds the objects that remain.

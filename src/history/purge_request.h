@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "schema/table_definition.h"
@@ -30,6 +31,16 @@ class PurgeCancellation {
   std::atomic<Phase> phase_ = Phase::kPlanning;
 };
 
+/// The operation that the history records for the rewrite of a partition.
+inline constexpr std::string_view kRewriteCommand = "VACUUM FULL";
+
+/// See `ReceivedRows::list_stale_partitions`.
+struct StalePartition {
+  TableId table;
+  QualifiedName table_name;
+  std::string name;
+};
+
 struct PurgeRequest {
   /// The candidates, in the order of search_path.
   std::vector<QualifiedName> names;
@@ -37,6 +48,7 @@ struct PurgeRequest {
   /// Called on another thread.
   std::function<std::string(const QualifiedName&)> describe_purge;
   std::shared_ptr<PurgeCancellation> cancellation = std::make_shared<PurgeCancellation>();
+  bool stops_at_stale_partitions = false;
 };
 
 struct PurgeReport {
@@ -45,6 +57,8 @@ struct PurgeReport {
   std::vector<QualifiedName> other_tables;
   /// The existing tables that had `name`, and keep their former versions.
   std::vector<QualifiedName> renamed_tables;
+  /// Empty unless `PurgeRequest::stops_at_stale_partitions`. If there are any, nothing is purged.
+  std::vector<StalePartition> stale_partitions;
   /// A table still references an object that a recovery point has given up. That prevents the
   /// search for orphans.
   bool keeps_orphans = false;

@@ -6,6 +6,7 @@
 #include "catalog/partition_names.h"
 #include "catalog/table_version.h"
 #include "common/concurrency.h"
+#include "history/received_rows.h"
 #include "history/row_lineage.h"
 #include "history/table_groups.h"
 
@@ -46,11 +47,14 @@ class ScopeSearch {
       : reader_(reader), state_(reader.get_state()), snapshot_(reader.get_snapshot()) {}
 
   Task<Result<PurgeScope>> find_scope(const std::vector<QualifiedName>& names, bool has_transfers,
-                                      const std::set<TableId>& extra_tables) {
+                                      const std::set<TableId>& extra_tables,
+                                      std::set<TableId> marked_tables) {
     add_current_names(names);
     add_released_links();
+    ReceivedRows received_rows(*state_.index);
     CommitScan scan;
     scan.visit_commit = [&](const proto::HistoryCommit& commit) {
+      received_rows.add_commit(commit);
       add_former_names(commit);
       add_links(commit);
       return true;
@@ -63,6 +67,10 @@ class ScopeSearch {
       scope.renamed_tables.push_back(snapshot_.find_table(id)->name);
     std::set<TableId> holders = uses.named_tables;
     holders.insert(uses.expired_tables.begin(), uses.expired_tables.end());
+    for (const auto& [id, partition_name] : received_rows.list_stale_partitions(holders)) {
+      if (const TableEntry* entry = snapshot_.find_table(id))
+        scope.stale_partitions.push_back({id, entry->name, partition_name});
+    }
     CO_ASSIGN_OR_RETURN(const auto end_lsns, co_await find_holders(holders));
     for (const auto& [id, end_lsn] : end_lsns) {
       holders.insert(id);
@@ -76,7 +84,8 @@ class ScopeSearch {
       for (const TableEntry* entry : snapshot_.list_tables())
         scope.earlier_tables.insert(entry->id);
     }
-    scope.connected_tables = links_.list_members(scope.earlier_tables);
+    marked_tables.insert(scope.earlier_tables.begin(), scope.earlier_tables.end());
+    scope.connected_tables = links_.list_members(marked_tables);
     scope.has_sharing_group = contains_any(scope.connected_tables, sharing_tables_);
     co_return scope;
   }
@@ -265,6 +274,11 @@ class ScopeSearch {
     std::map<TableId, Lsn> neighbors;
     if (connected_tables == tables) co_return neighbors;
     RowLineage lineage;
+    const auto is_source = [&](std::uint64_t id) { return tables.contains(TableId{id}); };
+    for (const proto::RowHolder& holder : state_.index->row_holders()) {
+      if (std::ranges::any_of(holder.source_table_ids(), is_source))
+        lineage.add_earlier_holder(TableId{holder.table_id()});
+    }
     CommitScan scan;
     scan.visit_commit = [&](const proto::HistoryCommit& commit) {
       const Lsn lsn{commit.lsn()};
@@ -314,10 +328,11 @@ std::unexpected<Error> make_partition_error(std::string_view name, std::string_v
 
 Task<Result<PurgeScope>> find_purge_scope(const HistoryReader& reader,
                                           const std::vector<QualifiedName>& names,
-                                          bool has_transfers,
-                                          const std::set<TableId>& extra_tables) {
+                                          bool has_transfers, const std::set<TableId>& extra_tables,
+                                          std::set<TableId> marked_tables) {
   ScopeSearch search(reader);
-  co_return co_await search.find_scope(names, has_transfers, extra_tables);
+  co_return co_await search.find_scope(names, has_transfers, extra_tables,
+                                       std::move(marked_tables));
 }
 
 }  // namespace fenceline

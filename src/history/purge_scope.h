@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "history/history_reader.h"
+#include "history/purge_request.h"
 
 namespace fenceline {
 
@@ -20,6 +21,8 @@ struct PurgeScope {
   std::vector<QualifiedName> renamed_tables;
   /// The tables whose former versions can have rows that a named table has held.
   std::set<TableId> holding_tables;
+  /// The partitions of those tables that can still have their deleted values.
+  std::vector<StalePartition> stale_partitions;
   /// The tables that may have held such rows at a time of which the history has no details.
   std::set<TableId> earlier_tables;
   /// All of the above, and each table that can have a common object with one of them.
@@ -32,11 +35,12 @@ std::unexpected<Error> make_partition_error(std::string_view name, std::string_v
 
 /// `names` has the candidates in the order of search_path. Reads the history's segments, and the
 /// partition maps of possible parents. Without `has_transfers`, each table counts as an earlier
-/// one. So do `extra_tables`. Errors: kUndefinedTable; kObjectNotInPrerequisiteState if a dropped
+/// one. So do `extra_tables`. `marked_tables` count only as connected ones.
+/// Errors: kUndefinedTable; kObjectNotInPrerequisiteState if a dropped
 /// table's name precedes that of another table; kWrongObjectType for a dropped partition.
 Task<Result<PurgeScope>> find_purge_scope(const HistoryReader& reader,
                                           const std::vector<QualifiedName>& names,
-                                          bool has_transfers,
-                                          const std::set<TableId>& extra_tables);
+                                          bool has_transfers, const std::set<TableId>& extra_tables,
+                                          std::set<TableId> marked_tables);
 
 }  // namespace fenceline

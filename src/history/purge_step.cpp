@@ -39,9 +39,13 @@ class PurgePlanner {
     retained_objects_.accept_damaged_garbage();
   }
 
-  Task<Result<PurgePlan>> plan_step(const std::vector<QualifiedName>& names) {
-    CO_ASSIGN_OR_RETURN(scope_,
-                        co_await find_purge_scope(reader_, names, has_transfers_, cleared_tables_));
+  /// Unless they are empty, the plan is unusable, and the next one must mark these too.
+  const std::set<TableId>& get_unmarked_tables() const { return unmarked_tables_; }
+
+  Task<Result<PurgePlan>> plan_step(const std::vector<QualifiedName>& names,
+                                    const std::set<TableId>& marked_tables) {
+    CO_ASSIGN_OR_RETURN(scope_, co_await find_purge_scope(reader_, names, has_transfers_,
+                                                          cleared_tables_, marked_tables));
     for (const TableId id : scope_.connected_tables) tables_.try_emplace(id, reader_.get_loader());
     CO_RETURN_IF_ERROR(co_await read_former_versions());
     for (auto& [id, table] : tables_) CO_RETURN_IF_ERROR(co_await mark_table(id, table));
@@ -69,7 +73,8 @@ class PurgePlanner {
       refusal.error().message += ", and then repeat this statement for the table of that name";
       co_return refusal;
     }
-    PurgePlan plan{HistoryStep(state_), {scope_.name, {}, scope_.renamed_tables}};
+    PurgePlan plan{HistoryStep(state_),
+                   {scope_.name, {}, scope_.renamed_tables, scope_.stale_partitions}};
     if (cleared_tables_.empty()) {
       // No group connects a former parent if its transfer has bypassed the history.
       const std::vector<const TableEntry*> entries = snapshot_.list_tables();
@@ -80,6 +85,8 @@ class PurgePlanner {
           co_await run_concurrently(entries.size(), kMaxConcurrentReads, start_check));
       if (!plan.merged_tables.empty()) co_return plan;
     }
+    CO_RETURN_IF_ERROR(co_await find_unmarked_tables());
+    if (!unmarked_tables_.empty()) co_return plan;
     CO_ASSIGN_OR_RETURN(plan.report.keeps_orphans, co_await has_current_loss());
     CO_ASSIGN_OR_RETURN(plan.step.garbage, co_await select_garbage());
     // `mark_table` has read these intact, so the purge must not give up their children.
@@ -114,13 +121,19 @@ class PurgePlanner {
   }
 
  private:
+  struct UnusedTree {
+    ObjectReference root;
+    /// Those of its commit that are not connected. It can belong to one of them.
+    std::shared_ptr<const std::set<TableId>> other_tables;
+  };
+
   struct ConnectedTable {
     explicit ConnectedTable(const ObjectLoader& loader)
         : current_objects(loader), readable_objects(loader) {}
 
     /// With the commit that replaced each, in log order.
     std::vector<std::pair<Lsn, ObjectReference>> former_versions;
-    std::vector<ObjectReference> unused_trees;
+    std::vector<UnusedTree> unused_trees;
     ObjectMarks current_objects;
     /// Also those of the former versions that no earlier purge has ended.
     ObjectMarks readable_objects;
@@ -135,11 +148,14 @@ class PurgePlanner {
 
   void add_unused_trees(const proto::HistoryCommit& commit) {
     if (commit.unused_trees().empty()) return;
-    for (const TableId id : list_commit_tables(commit)) {
+    const std::set<TableId> ids = list_commit_tables(commit);
+    const auto other_tables = std::make_shared<std::set<TableId>>(ids);
+    std::erase_if(*other_tables, [&](TableId id) { return tables_.contains(id); });
+    for (const TableId id : ids) {
       if (!tables_.contains(id)) continue;
       for (const proto::ObjectReference& message : commit.unused_trees()) {
         if (const auto root = decode_reference(message))
-          tables_.at(id).unused_trees.push_back(*root);
+          tables_.at(id).unused_trees.push_back({*root, other_tables});
       }
     }
   }
@@ -257,15 +273,24 @@ class PurgePlanner {
     return ids;
   }
 
-  /// The transaction of an unused tree can also have changed a table that is not marked.
-  Task<Result<bool>> has_only_purged_children(ObjectReference root) const {
-    const auto children = co_await load_child_objects(reader_.get_loader(), root);
-    if (!children && children.error().code != ErrorCode::kNotFound)
-      co_return std::unexpected(children.error());
-    co_return children.has_value() &&
-        std::ranges::all_of(*children, [&](const ObjectReference& child) {
+  /// An unused tree can have older children, which the history of an unmarked table may need.
+  Task<Status> find_unmarked_tables() {
+    for (const auto& [id, table] : tables_) {
+      for (const auto& [root, other_tables] : table.unused_trees) {
+        if (!table.is_purged || other_tables->empty()) continue;
+        const auto children = co_await load_child_objects(reader_.get_loader(), root);
+        if (!children && !is_object_damage(children.error()))
+          co_return std::unexpected(children.error());
+        const auto is_purged = [&](const ObjectReference& child) {
           return child.id.transaction == root.id.transaction || purged_objects_.is_marked(child.id);
-        });
+        };
+        if (children ? !std::ranges::all_of(*children, is_purged)
+                     : children.error().code != ErrorCode::kNotFound) {
+          unmarked_tables_.insert(other_tables->begin(), other_tables->end());
+        }
+      }
+    }
+    co_return Status();
   }
 
   /// Includes the versions of an earlier purge, whose garbage may not have been logged completely.
@@ -280,16 +305,8 @@ class PurgePlanner {
       const Lsn purge_lsn = state_.get_purge_lsn(id);
       for (const auto& [lsn, version] : table.former_versions | std::views::reverse)
         (lsn > purge_lsn ? candidates : older_candidates).push_back({version, true});
-      for (const ObjectReference& root : table.unused_trees) {
-        const Result<bool> is_purged = co_await has_only_purged_children(root);
-        if (!is_purged && is_purged.error().code == ErrorCode::kCorruptData) {
-          // Never as a tree: another read can succeed, and yield the objects of an unmarked table.
-          older_candidates.push_back({root});
-          continue;
-        }
-        CO_RETURN_IF_ERROR(is_purged);
-        if (*is_purged) older_candidates.push_back({root, true});
-      }
+      for (const UnusedTree& tree : table.unused_trees)
+        older_candidates.push_back({tree.root, true});
     }
     CO_ASSIGN_OR_RETURN(auto garbage, co_await retained_objects_.select_garbage(candidates));
     CO_ASSIGN_OR_RETURN(const auto older_garbage,
@@ -331,6 +348,7 @@ class PurgePlanner {
   const bool has_transfers_;
   const std::set<TableId> cleared_tables_;
   PurgeScope scope_;
+  std::set<TableId> unmarked_tables_;
   std::map<TableId, ConnectedTable> tables_;
   /// The objects of the purged tables, those of their current versions too.
   ObjectMarks purged_objects_{reader_.get_loader()};
@@ -343,8 +361,13 @@ class PurgePlanner {
 
 Task<Result<PurgePlan>> plan_purge(const HistoryReader& reader, std::vector<QualifiedName> names,
                                    bool has_transfers, std::set<TableId> cleared_tables) {
-  PurgePlanner planner(reader, has_transfers, std::move(cleared_tables));
-  co_return co_await planner.plan_step(names);
+  for (std::set<TableId> marked_tables;;) {
+    PurgePlanner planner(reader, has_transfers, cleared_tables);
+    Result<PurgePlan> plan = co_await planner.plan_step(names, marked_tables);
+    if (!plan || planner.get_unmarked_tables().empty()) co_return plan;
+    marked_tables.insert(planner.get_unmarked_tables().begin(),
+                         planner.get_unmarked_tables().end());
+  }
 }
 
 }  // namespace fenceline

@@ -10,6 +10,7 @@
 #include "common/assertion.h"
 #include "history/history_step.h"
 #include "history/object_marks.h"
+#include "history/received_rows.h"
 
 namespace fenceline {
 namespace {
@@ -92,6 +93,7 @@ class ReleasePlanner {
     changed_tables_.insert(released.tables.begin(), released.tables.end());
     add_transfers(commit);
     add_dropped_names(commit);
+    received_rows_.add_commit(commit);
     entry_count_ += std::max<std::size_t>(released.unlinked_objects.size(), 1);
     if (entry_count_ >= kMaxStepGarbageCount) end_lsn_ = Lsn{commit.lsn()};
     return entry_count_ < kMaxStepGarbageCount;
@@ -141,6 +143,10 @@ class ReleasePlanner {
     }
   }
 
+  bool is_drop_released(TableId table) const {
+    return dropped_tables_.contains(table) && reader_.get_snapshot().find_table(table) == nullptr;
+  }
+
   /// A merged segment can hold the keys of transferred rows for longer than the history holds the
   /// transfer, so `plan_purge` needs these groups.
   std::vector<std::set<TableId>> find_transfer_groups() {
@@ -152,9 +158,7 @@ class ReleasePlanner {
           transfer_links_.add_transfer(transfer);
       }
     }
-    const auto is_dropped = [&](TableId table) {
-      return dropped_tables_.contains(table) && reader_.get_snapshot().find_table(table) == nullptr;
-    };
+    const auto is_dropped = std::bind_front(&ReleasePlanner::is_drop_released, this);
     std::vector<std::set<TableId>> groups = transfer_links_.list_joined_groups();
     std::map<TableId, TableId> remaining_members;
     for (std::set<TableId>& group : groups) {
@@ -293,6 +297,7 @@ class ReleasePlanner {
     if (has_lost_commits_) index.set_has_lost_transfers(true);
     encode_groups(groups, *index.mutable_sharing_groups());
     encode_groups(find_transfer_groups(), *index.mutable_transfer_groups());
+    received_rows_.encode_holders(std::bind_front(&ReleasePlanner::is_drop_released, this), index);
     const auto erase_released = [&](auto& messages, auto get_lsn) {
       messages.erase(messages.begin(),
                      std::ranges::upper_bound(messages, end_lsn_.value, {}, get_lsn));
@@ -313,6 +318,7 @@ class ReleasePlanner {
   std::set<TableId> changed_tables_;
   TableGroups links_;
   TableGroups transfer_links_;
+  ReceivedRows received_rows_{*state_.index};
   std::set<TableId> dropped_tables_;
   /// With the hash of each name.
   std::set<std::pair<TableId, std::uint64_t>> dropped_names_;

@@ -43,6 +43,12 @@ void RowLineage::begin_period(std::vector<Period>& periods, std::size_t lineage,
   periods.push_back({periods.back().table, lineage, lsn, kMaxLsn, lsn});
 }
 
+void RowLineage::add_earlier_holder(TableId table) {
+  proto::PartitionLocation location;
+  location.set_table_id(table.value);
+  earlier_lineages_.push_back(get_periods(location).front().lineage);
+}
+
 void RowLineage::add_transfer(const proto::RowTransfer& transfer, Lsn lsn) {
   if (transfer.is_partial()) return add_flow(transfer, lsn);
   std::vector<Period>& target = get_periods(transfer.target());
@@ -103,6 +109,7 @@ std::map<TableId, Lsn> RowLineage::find_holders(const std::set<TableId>& tables)
     if (period.is_restored() && is_origin(period))
       starts.emplace(period.content_lsn, period.lineage);
   }
+  for (const std::size_t lineage : earlier_lineages_) starts.emplace(Lsn(), lineage);
   const auto destinations = follow_flows(list_flows(), std::move(starts));
   std::map<TableId, Lsn> holders;
   for (const Period& period : periods) {

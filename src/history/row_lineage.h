@@ -26,6 +26,9 @@ class RowLineage {
     Lsn last_lsn;
   };
 
+  /// `table` has no partitions. Its rows from before the history count as rows of the `tables` of
+  /// `find_holders`.
+  void add_earlier_holder(TableId table);
   /// In log order.
   void add_transfer(const proto::RowTransfer& transfer, Lsn lsn);
 
@@ -58,6 +61,7 @@ class RowLineage {
   std::map<std::pair<std::size_t, std::size_t>, Flow> flows_;
   /// The source of the flows from any partition of a table. Each of its lineages flows into it.
   std::map<TableId, std::size_t> table_lineages_;
+  std::vector<std::size_t> earlier_lineages_;
   std::size_t lineage_count_ = 0;
 };
 

@@ -1,5 +1,6 @@
+#include "sql/ddl/history_execution.h"
+
 #include "history/history_service.h"
-#include "sql/ddl/ddl_execution.h"
 #include "sql/ddl/restore_validation.h"
 #include "sql/ddl/sequence_restore.h"
 #include "sql/ddl/type_uses.h"
@@ -169,6 +170,13 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
 }
 
 Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
+  CO_RETURN_IF_ERROR(co_await purge_history(environment, statement, false));
+  co_return Status();
+}
+
+Task<Result<std::vector<StalePartition>>> purge_history(Environment& environment,
+                                                        const PurgeHistory& statement,
+                                                        bool stops_at_stale_partitions) {
   StatementContext& context = environment.context;
   if (!context.authorization->is_superuser)
     co_return make_error(ErrorCode::kInsufficientPrivilege, "must be superuser to purge history");
@@ -186,7 +194,7 @@ Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
     if (!table->version->definition->is_table())
       co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", statement.name);
   }
-  PurgeRequest request;
+  PurgeRequest request{.stops_at_stale_partitions = stops_at_stale_partitions};
   for (const std::string& schema : list_candidate_schemas(context, statement.name)) {
     const QualifiedName name{schema, statement.name.name};
     if (!is_system_schema(schema) && !std::ranges::contains(request.names, name))
@@ -200,10 +208,12 @@ Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
   if (!request.names.empty())
     report = co_await context.history->purge_history(std::move(request), *context.interruption);
   if (!report) {
-    co_return environment.skip_if(
+    CO_RETURN_IF_ERROR(environment.skip_if(
         statement.if_exists && report.error().code == ErrorCode::kUndefinedTable,
-        std::unexpected(report.error()));
+        std::unexpected(report.error())));
+    report = PurgeReport();
   }
+  if (!report->stale_partitions.empty()) co_return std::move(report->stale_partitions);
   for (const QualifiedName& name : report->other_tables) {
     environment.notices.push_back(
         {.message = fmt::format("also purged the history of table \"{}\", which has held rows of "
@@ -221,7 +231,7 @@ Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
              fmt::format("table \"{}\" had the name \"{}\", and keeps its rows and its history",
                          name.name, statement.name)});
   }
-  co_return Status();
+  co_return std::vector<StalePartition>();
 }
 
 }  // namespace fenceline::ddl

@@ -6,7 +6,7 @@
 #include "common/concurrency.h"
 #include "common/runtime.h"
 #include "sql/activity/statement_label.h"
-#include "sql/ddl/ddl_execution.h"
+#include "sql/ddl/history_execution.h"
 #include "sql/session/command_portal.h"
 #include "sql/session/copy_portal.h"
 #include "sql/session/index_build_wait.h"
@@ -14,6 +14,7 @@
 #include "sql/session/session_state.h"
 #include "sql/session/table_from_query.h"
 #include "sql/session/utility_execution.h"
+#include "sql/session/vacuum_execution.h"
 
 namespace fenceline {
 namespace {
@@ -140,7 +141,9 @@ Task<Status> finish_purge(SessionState& session, Interruption& interruption) {
                        status.error().message);
 }
 
-Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statement& statement) {
+/// `has_rewritten` is set for the second run of a purge, after the rewrites that it has asked for.
+Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statement& statement,
+                                        bool has_rewritten = false) {
   const std::string_view tag = ddl::get_command_tag(statement);
   CO_RETURN_IF_ERROR(session.transaction.check_writable(tag));
   const bool is_in_block = session.transaction.is_open() || session.is_implicit_block;
@@ -163,8 +166,14 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   ddl::Environment environment{std::move(context), session.planner, session.notices};
   environment.is_in_block = is_in_block;
   if (const auto* purge = std::get_if<ddl::PurgeHistory>(&statement)) {
-    CO_RETURN_IF_ERROR(co_await ddl::execute(environment, *purge));
+    CO_ASSIGN_OR_RETURN(const std::vector<StalePartition> stale_partitions,
+                        co_await ddl::purge_history(environment, *purge, !has_rewritten));
     writer.reset();
+    if (!stale_partitions.empty()) {
+      environment.context = {};
+      CO_RETURN_IF_ERROR(co_await rewrite_partitions(session, stale_partitions));
+      co_return co_await execute_ddl(session, statement, true);
+    }
     CO_RETURN_IF_ERROR(co_await finish_purge(session, *environment.context.interruption));
     co_return CommandResult{std::string(tag)};
   }

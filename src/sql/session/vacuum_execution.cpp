@@ -1,5 +1,6 @@
 #include "sql/session/vacuum_execution.h"
 
+#include "history/purge_request.h"
 #include "maintenance/merged_segment_drop.h"
 #include "sql/ddl/ddl_execution.h"
 #include "sql/query/name_resolution.h"
@@ -8,8 +9,6 @@
 
 namespace fenceline {
 namespace {
-
-constexpr std::string_view kCommand = "VACUUM FULL";
 
 using TableRewrite = std::function<Task<Status>(Transaction&, const TableState&)>;
 
@@ -35,7 +34,7 @@ Task<Result<std::vector<TableName>>> list_maintainable_tables(SessionState& sess
 
 Task<Status> commit_rewrite(SessionState& session, const TableName& name, TableRewrite rewrite) {
   CO_ASSIGN_OR_RETURN(StatementContext context, co_await session.make_context());
-  CO_ASSIGN_OR_RETURN(const auto writer, session.get_writer(kCommand));
+  CO_ASSIGN_OR_RETURN(const auto writer, session.get_writer(kRewriteCommand));
   context.transaction = writer.get();
   ddl::Environment environment{std::move(context), session.planner, session.notices};
   CO_ASSIGN_OR_RETURN(const auto table, co_await environment.lock_permitted_relation(
@@ -62,10 +61,34 @@ Task<Status> rewrite_next_partition(std::optional<EncodedKey>& next_bound, Trans
   co_return co_await editor.rewrite_partition(index);
 }
 
+Task<Status> rewrite_stale_partition(const StalePartition& partition, Transaction& transaction,
+                                     const TableState& table) {
+  const PartitionMap& partitions = table.version->partitions;
+  const std::optional<std::size_t> index = partitions.find_by_name(partition.name);
+  if (table.entry.id != partition.table || !index) {
+    co_return make_error(
+        ErrorCode::kSerializationFailure,
+        "table \"{}\" or its partition was renamed or dropped; retry the statement",
+        partition.table_name.name);
+  }
+  if (partitions.get_view(*index).content.is_empty()) co_return Status();
+  TableEditor editor(transaction, table);
+  co_return co_await editor.rewrite_partition(*index);
+}
+
 }  // namespace
 
+Task<Status> rewrite_partitions(SessionState& session, std::span<const StalePartition> partitions) {
+  for (const StalePartition& partition : partitions) {
+    const TableName name{partition.table_name.schema, partition.table_name.name};
+    const TableRewrite rewrite = std::bind_front(rewrite_stale_partition, std::cref(partition));
+    CO_RETURN_IF_ERROR(co_await commit_rewrite(session, name, rewrite));
+  }
+  co_return Status();
+}
+
 Task<Status> rewrite_tables(SessionState& session, std::vector<TableName> tables) {
-  CO_RETURN_IF_ERROR(session.transaction.check_writable(kCommand));
+  CO_RETURN_IF_ERROR(session.transaction.check_writable(kRewriteCommand));
   if (session.transaction.is_open() || session.is_implicit_block) {
     co_return make_error(ErrorCode::kActiveTransaction,
                          "VACUUM cannot run inside a transaction block");

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <bit>
 #include <random>
 
 #include "catalog/catalog_snapshot.h"
@@ -48,7 +49,25 @@ class HistoryLog : public testing::Test {
     encode_change(change, *commit.add_changes());
     if (change.base_version)
       encode_reference(*change.base_version, *commit.add_garbage()->mutable_object());
+    if (const auto root = std::exchange(unused_tree_, std::nullopt)) {
+      proto::Garbage& garbage = *commit.add_garbage();
+      encode_reference(*root, *garbage.mutable_object());
+      garbage.set_is_recursive(true);
+    }
     apply_records({intent, commit});
+  }
+
+  /// Stores an object of the next commit that references `leaves`, whose count is a power of 2.
+  ObjectReference put_tree(std::uint32_t counter, const std::vector<ObjectId>& leaves) {
+    MergedSegment tree{.source_ids = {{}, {}},
+                       .segment = {.hash_bit_count = 48},
+                       .shard_bit_count = std::countr_zero(leaves.size())};
+    for (const ObjectId& leaf : leaves) tree.segment.shards.push_back({{leaf, 9000}});
+    const StoredObject root =
+        make_stored_object({{Epoch{1}, log_.next_slot}, counter, ObjectKind::kIndexSummary},
+                           encode_merged_segment(tree));
+    store_.put_object(root);
+    return root.reference;
   }
 
   /// Adds a transfer to the next commit.
@@ -138,6 +157,8 @@ class HistoryLog : public testing::Test {
   MemoryObjectStore store_;
   LogState log_;
   proto::CommitDescription description_;
+  /// Of the next commit.
+  std::optional<ObjectReference> unused_tree_;
   absl::Time now_ = absl::FromUnixSeconds(1'800'000'000);
   std::size_t released_version_count_ = 0;
 };
@@ -263,6 +284,33 @@ TEST_F(HistoryLog, a_repeated_purge_lists_each_child_of_a_large_tree) {
   EXPECT_EQ(first.garbage.size(), 2);
   apply_step(first);
   EXPECT_EQ(run_to_completion(plan_purge(make_reader(), names)).value().step.garbage.size(), 258);
+}
+
+TEST_F(HistoryLog, a_purge_takes_an_unused_tree_without_the_children_that_another_table_needs) {
+  const auto make_leaf = [](std::uint64_t sequence, std::uint32_t counter) {
+    return ObjectId{{Epoch{1}, sequence}, counter, ObjectKind::kIndex};
+  };
+  const ObjectId needed_leaf = make_leaf(0, 1);
+  const ObjectId expired_leaf = make_leaf(0, 2);
+  commit_version(TableId{2}, put_tree(0, {needed_leaf}));
+  commit_change(TableId{2}, true);
+  const ObjectReference version = put_tree(0, {make_leaf(0, 3)});
+  commit_version(TableId{1}, version);
+  const std::array own_leaves{make_leaf(log_.next_slot, 2), make_leaf(log_.next_slot, 3)};
+  const ObjectReference root =
+      put_tree(1, {own_leaves[0], own_leaves[1], needed_leaf, expired_leaf});
+  unused_tree_ = root;
+  description_.add_dropped_tables()->set_table_id(2);
+  commit_change(TableId{1}, true);
+  const std::vector<QualifiedName> names{{"public", "lines_1"}};
+  const HistoryStep step = run_to_completion(plan_purge(make_reader(), names)).value().step;
+  std::vector<ObjectId> garbage;
+  for (const Garbage& entry : step.garbage) garbage.push_back(entry.object.id);
+  EXPECT_THAT(garbage, testing::UnorderedElementsAre(version.id, make_leaf(0, 3), root.id,
+                                                     own_leaves[0], own_leaves[1], expired_leaf));
+  const auto deferred = decode_garbage(step.update.index().purges(0).unlinked_objects());
+  ASSERT_EQ(deferred.size(), 1);
+  EXPECT_EQ(deferred[0].object.id, needed_leaf);
 }
 
 TEST_F(HistoryLog, rejects_a_segment_with_any_changed_byte) {

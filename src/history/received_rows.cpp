@@ -1,0 +1,88 @@
+#include "history/received_rows.h"
+
+#include "history/purge_request.h"
+#include "history/table_groups.h"
+
+namespace fenceline {
+namespace {
+
+ReceivedRows::Location decode_location(const proto::PartitionLocation& message) {
+  return {TableId{message.table_id()}, message.partition_name()};
+}
+
+}  // namespace
+
+ReceivedRows::ReceivedRows(const proto::HistoryIndex& index) {
+  for (const proto::RowHolder& holder : index.row_holders()) {
+    Content& content = contents_[{TableId{holder.table_id()}, ""}];
+    for (const std::uint64_t id : holder.source_table_ids()) content.sources.insert(TableId{id});
+    content.is_rewritten = holder.is_rewritten();
+  }
+}
+
+void ReceivedRows::add_commit(const proto::HistoryCommit& commit) {
+  for (const proto::RowTransfer& transfer : commit.description().row_transfers()) {
+    if (!transfer.is_partial()) add_transfer(transfer);
+  }
+  for (const proto::TransactionDescription& transaction : commit.description().transactions()) {
+    for (const proto::HistoryOperation& operation : transaction.operations()) {
+      if (operation.operation() != kRewriteCommand) continue;
+      const auto entry =
+          contents_.find({TableId{operation.table_id()}, operation.partition_name()});
+      if (entry != contents_.end()) entry->second.is_rewritten = true;
+    }
+  }
+}
+
+void ReceivedRows::add_transfer(const proto::RowTransfer& transfer) {
+  const Location target = decode_location(transfer.target());
+  if (!transfer.has_source()) return set_sources(target, {});
+  const Location source = decode_location(transfer.source());
+  std::set<TableId> sources = list_holders(source);
+  if (!transfer.has_source_lsn())
+    set_sources(source, transfer.is_exchange() ? list_holders(target) : std::set<TableId>());
+  set_sources(target, std::move(sources));
+}
+
+std::set<TableId> ReceivedRows::list_holders(const Location& location) const {
+  const auto entry = contents_.find(location);
+  std::set<TableId> holders =
+      entry != contents_.end() ? entry->second.sources : std::set<TableId>();
+  holders.insert(location.first);
+  return holders;
+}
+
+void ReceivedRows::set_sources(const Location& location, std::set<TableId> sources) {
+  sources.erase(location.first);
+  if (sources.empty()) {
+    contents_.erase(location);
+  } else {
+    contents_[location] = {std::move(sources)};
+  }
+}
+
+void ReceivedRows::encode_holders(const std::function<bool(TableId)>& is_dropped,
+                                  proto::HistoryIndex& index) const {
+  index.clear_row_holders();
+  for (const auto& [location, content] : contents_) {
+    if (!location.second.empty() || is_dropped(location.first)) continue;
+    proto::RowHolder& holder = *index.add_row_holders();
+    holder.set_table_id(location.first.value);
+    for (const TableId source : content.sources) holder.add_source_table_ids(source.value);
+    holder.set_is_rewritten(content.is_rewritten);
+  }
+}
+
+std::vector<ReceivedRows::Location> ReceivedRows::list_stale_partitions(
+    const std::set<TableId>& sources) const {
+  std::vector<Location> locations;
+  for (const auto& [location, content] : contents_) {
+    if (!content.is_rewritten && !sources.contains(location.first) &&
+        contains_any(sources, content.sources)) {
+      locations.push_back(location);
+    }
+  }
+  return locations;
+}
+
+}  // namespace fenceline

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "log/history_format.pb.h"
+
+namespace fenceline {
+
+/// Which partitions have the content of which other tables, after exchanges and restores. Unlike
+/// `RowLineage`, it knows only the present, but it outlasts the history for tables without
+/// partitions, such as staging tables and detached partitions.
+class ReceivedRows {
+ public:
+  /// A table and the name of its partition, which is empty if it has none.
+  using Location = std::pair<TableId, std::string>;
+
+  /// As of the released position.
+  explicit ReceivedRows(const proto::HistoryIndex& index);
+
+  /// In log order.
+  void add_commit(const proto::HistoryCommit& commit);
+  void encode_holders(const std::function<bool(TableId)>& is_dropped,
+                      proto::HistoryIndex& index) const;
+
+  /// Returns the partitions of other tables that have content of `sources`, and that no VACUUM FULL
+  /// has rewritten since. Their files, bounds and indexes can keep the deleted values of `sources`.
+  std::vector<Location> list_stale_partitions(const std::set<TableId>& sources) const;
+
+ private:
+  struct Content {
+    std::set<TableId> sources;
+    bool is_rewritten = false;
+  };
+
+  void add_transfer(const proto::RowTransfer& transfer);
+  /// Returns the tables that have had the content of `location`, its own too.
+  std::set<TableId> list_holders(const Location& location) const;
+  void set_sources(const Location& location, std::set<TableId> sources);
+
+  std::map<Location, Content> contents_;
+};
+
+}  // namespace fenceline

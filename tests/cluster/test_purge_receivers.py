@@ -1,0 +1,119 @@
+"""A purge reaches the tables that have received the content of the purged one, at any time."""
+
+import pytest
+from support.backup import Backup, commit_script
+from support.erasure import INDEXED_SECRET, count_erased_purges, find_stored_secrets
+from support.statements import expect_error
+from support.waiting import wait_until
+
+OPTIONS = ("--retention=0s", "--history-retention=168h")
+#: The highest key of its block.
+SECRET_KEY = f"zz-{INDEXED_SECRET}"
+CREATE_TABLE = """CREATE TABLE {0} (email text, year int, balance int, PRIMARY KEY (email, year))
+    PARTITION BY LIST (year);
+    CREATE TABLE {0}_1 PARTITION OF {0} FOR VALUES IN (1);"""
+LOAD = f"""{CREATE_TABLE.format("customers")}
+    CREATE TABLE staging (LIKE customers INCLUDING ALL);
+    INSERT INTO customers SELECT to_char(id, 'FM0000') || md5(id::text), 1, 0
+    FROM generate_series(1, 3000) id UNION ALL SELECT '{SECRET_KEY}', 1, 0"""
+DELETE = f"DELETE FROM customers WHERE email = '{SECRET_KEY}'"
+EXCHANGE = "ALTER TABLE {0} EXCHANGE PARTITION {0}_1 WITH TABLE staging"
+TRANSFERS = {
+    "detach": ("ALTER TABLE customers DETACH PARTITION customers_1", "customers_1"),
+    "exchange": (EXCHANGE.format("customers"), "staging"),
+}
+
+
+def expire_history(cluster):
+    for retention in ("1s", "168h"):
+        cluster.stop()
+        cluster.up_arguments[-1] = f"--history-retention={retention}"
+        cluster.start()
+        Backup(cluster)
+        wait_until(lambda: "history_objects" not in cluster.run_offline_command("verify").stdout)
+
+
+def erase_customers(cluster, writer):
+    writer.execute("VACUUM FULL customers")
+    writer.execute("ALTER TABLE customers PURGE HISTORY")
+    wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
+    assert not find_stored_secrets(Backup(cluster, "database"))
+
+
+def count_rows(connection, table, lsn):
+    query = f"SELECT count(*) FROM {table} FOR SYSTEM_VERSION AS OF {lsn}"
+    return connection.execute(query).fetchone()[0]
+
+
+@pytest.mark.parametrize("is_expired", [False, True], ids=["retained", "expired"])
+@pytest.mark.parametrize("transfer", TRANSFERS)
+def test_purge_rewrites_a_table_that_has_received_a_deleted_value(
+    start_cluster, transfer, is_expired
+):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    statement, receiver = TRANSFERS[transfer]
+    with cluster.connect() as writer:
+        for script in (LOAD, DELETE, statement):
+            writer.execute(script)
+        # These replace each row group, and keep the bounds of the block.
+        for prefix in ("0001", "1500", "2500"):
+            writer.execute(f"UPDATE {receiver} SET balance = 1 WHERE email LIKE '{prefix}%'")
+    if is_expired:
+        expire_history(cluster)
+    with cluster.connect() as writer:
+        erase_customers(cluster, writer)
+        totals = writer.execute(f"SELECT count(*), sum(balance) FROM {receiver}").fetchone()
+        assert totals == (3000, 3)
+        writer.execute("ALTER TABLE customers PURGE HISTORY")
+        rewrites = writer.execute(
+            f"""SELECT count(*) FROM fenceline.history
+            WHERE table_name = '{receiver}' AND operation = 'VACUUM FULL'"""
+        )
+        assert rewrites.fetchone() == (1,)
+
+
+def test_purge_that_cannot_rewrite_a_receiver_ends_no_version(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer, cluster.connect(autocommit=False) as other:
+        lsn = commit_script(writer, LOAD)
+        writer.execute(EXCHANGE.format("customers"))
+        writer.execute("UPDATE staging SET balance = 1")
+        other.execute("INSERT INTO staging VALUES ('new', 1, 0)")
+        writer.execute("SET lock_timeout = '100ms'")
+        with expect_error("55P03"):
+            writer.execute("ALTER TABLE customers PURGE HISTORY")
+        assert count_rows(writer, "customers", lsn) == 3001
+
+
+@pytest.mark.parametrize("removal", ["DROP TABLE {}", "TRUNCATE {}"], ids=["drop", "truncate"])
+@pytest.mark.parametrize("transfer", TRANSFERS)
+def test_purge_ends_the_versions_of_a_receiver_after_the_transfer_has_expired(
+    start_cluster, transfer, removal
+):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    statement, receiver = TRANSFERS[transfer]
+    with cluster.connect() as writer:
+        writer.execute(LOAD)
+        lsn = commit_script(writer, statement)
+    expire_history(cluster)
+    with cluster.connect() as writer:
+        writer.execute(removal.format(receiver))
+        assert count_rows(writer, receiver, lsn) == 3001
+        erase_customers(cluster, writer)
+        with expect_error("22023"):
+            count_rows(writer, receiver, lsn)
+
+
+def test_purge_spares_the_later_users_of_a_staging_table_after_expiry(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        writer.execute(f"{LOAD}; {CREATE_TABLE.format('invoices')}")
+        writer.execute("INSERT INTO invoices VALUES ('former', 1, 0)")
+        writer.execute(EXCHANGE.format("customers"))
+        writer.execute("TRUNCATE staging; INSERT INTO staging VALUES ('new', 1, 0)")
+        lsn = commit_script(writer, EXCHANGE.format("invoices"))
+    expire_history(cluster)
+    with cluster.connect() as writer:
+        writer.execute("TRUNCATE staging, invoices")
+        erase_customers(cluster, writer)
+        assert [count_rows(writer, table, lsn) for table in ("staging", "invoices")] == [1, 1]
