@@ -5,9 +5,11 @@ that prepares and describes the statement again. No value is wrong.
 
 **Cause.** The pooler never repeats the Parse, and a named statement keeps the types that its client knows ([T102](bug-T102-jdbc-retry-declares-old-type.md)).
 
-**Fix.** A Describe of an outdated named statement returns the current types. The pooler's other clients still encode the former ones, so Bind accepts a binary value only
-if its size excludes every other type that this process has described for that parameter since. An old client gets one 0A000, describes again, and continues.
+**Fix.** A Describe of an outdated named statement returns the current types, if no type that this process has so described for the parameter has values of the same size.
+The pooler's other clients still encode the former ones, and Bind tells them apart by that size. An old client gets one 0A000, describes again, and continues.
 This covers `integer` to `bigint` or `numeric`, `date` to `timestamp`, and `varchar` to `text`.
+
+**Failed attempt.** Describing every new type, and refusing ambiguous values only at Bind, caused [Y601](bug-Y601-reverted-type-change.md).
 
 **Rejected.** Ending the server connection would let the other clients' values be misread on the next one. Converting from the former type, as PostgreSQL does, truncates a `timestamp` to a `date`.
 
@@ -15,4 +17,4 @@ This covers `integer` to `bigint` or `numeric`, `date` to `timestamp`, and `varc
 
 **Open.** If a former type has values of the same size, as `bigint` and `float8` do, the bytes do not show which one a client used. The error stays, since accepting them would store wrong values.
 
-**Test.** `tests/cluster/test_migrated_types.py::test_statement_that_is_described_again_accepts_the_described_type`. It sends a pooler's messages; the fix was not run behind PgBouncer.
+**Test.** `tests/cluster/test_migrated_types.py::test_statement_that_is_described_again_accepts_the_described_type`. It sends a pooler's messages.

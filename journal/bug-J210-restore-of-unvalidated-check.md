@@ -12,4 +12,6 @@ enforced too. Nothing new is stored.
 **Cost.** The limit of 64 KiB for an expression allows a few hundred such partitions with ranges of timestamps; a further one fails with 54000.
 The constraint outlasts its partitions.
 
+**Open.** A newer default partition is still refused, because its bounds change ([Y604](bug-Y604-bounds-of-restored-check.md)).
+
 **Test.** `tests/cluster/test_dumped_defaults.py::test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check`

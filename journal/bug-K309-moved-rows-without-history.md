@@ -17,6 +17,6 @@ One statement reads the count and the ledger, so parallel batches and unknown ou
 **Rejected.** Refusing all older entries would stop each import of shared files into an empty table at its second batch, also for a user who only
 lacks `SELECT`. One transaction for all of them would be neither resumable nor bounded.
 
-**Cost.** Such a batch opens a second connection, and also refuses after an unrelated concurrent write or structure change.
+**Cost.** Such a batch also refuses after an unrelated concurrent write or structure change.
 
 **Open.** Without a history, a count cannot show that a session has deleted imported rows during the import and inserted exactly as many from the other table.

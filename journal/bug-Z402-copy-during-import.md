@@ -11,4 +11,4 @@
 
 **Fix.** Both use `has_only_own_batches`.
 
-**Cost.** A batch with a file that another table has loaded opens a second connection. Other batches read no history any more.
+**Cost.** None. Only a batch with a file that another table has loaded still reads the history.

@@ -57,21 +57,20 @@ Status check_binary_parameters(const pgwire::BindMessage& message,
                                std::span<const DataType> client_types,
                                std::span<const DataType> current_types) {
   for (std::size_t index = 0; index < message.parameters.size(); ++index) {
-    if (!message.parameters[index] || !message.parameter_formats.is_binary(index) ||
-        client_types[index] == current_types[index] ||
-        get_type_oid(client_types[index]) == get_type_oid(current_types[index])) {
-      continue;
-    }
-    const std::string cause = fmt::format(
-        "a change of a table has changed the type of binary parameter ${} from {} to {}", index + 1,
-        client_types[index], current_types[index]);
+    if (!message.parameters[index] || !message.parameter_formats.is_binary(index)) continue;
+    const bool has_other_type =
+        message.statement_name.empty() || is_declared(statement.declared_types, index)
+            ? get_type_oid(client_types[index]) != get_type_oid(current_types[index])
+            : can_have_other_type(statement, index, current_types[index],
+                                  message.parameters[index]->size());
+    if (!has_other_type) continue;
+    const std::string cause =
+        fmt::format("a change of a table has changed the type of binary parameter ${} to {}",
+                    index + 1, current_types[index]);
     if (is_declared(statement.declared_types, index))
       return make_error(ErrorCode::kAdminShutdown, "{}; reconnect and retry", cause);
     if (message.statement_name.empty())
       return make_error(ErrorCode::kSerializationFailure, "{}; retry the transaction", cause);
-    if (has_redescribed_type(statement, index, current_types[index],
-                             message.parameters[index]->size()))
-      continue;
     return std::unexpected(Error{ErrorCode::kFeatureNotSupported,
                                  std::string(kChangedResultTypeMessage),
                                  cause + "; prepare the statement again"});

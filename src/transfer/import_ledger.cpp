@@ -472,7 +472,7 @@ Status ImportLedger::check_table_identity(SqlClient& client) const {
                     target_.quoted_name);
 }
 
-Status ImportLedger::check_moved_rows(SqlClient& client, const std::string& dsn,
+Status ImportLedger::check_moved_rows(SqlClient& client,
                                       std::span<const ObjectInput> objects) const {
   ASSIGN_OR_RETURN(std::vector<ForeignEntry> entries, fetch_foreign_entries(client, objects));
   // `insert_entries` has written those of the parent.
@@ -480,15 +480,14 @@ Status ImportLedger::check_moved_rows(SqlClient& client, const std::string& dsn,
     return entry.table_condition == "table_oid = " + target_.stored_oid;
   });
   if (entries.empty()) return {};
-  ASSIGN_OR_RETURN(SqlClient reader, SqlClient::connect(dsn));
-  ASSIGN_OR_RETURN(bool lacks_rows, has_only_own_batches(reader, target_.start_time));
+  ASSIGN_OR_RETURN(bool lacks_rows, has_only_own_batches(client, target_.start_time));
   if (lacks_rows) return {};
   // Without a history, the row count serves for the entries that were known at the start. In a
   // ledger without an archive, the name of a batch does not reach the history.
-  ASSIGN_OR_RETURN(const bool has_history, has_history_since(reader, target_, target_.start_time));
+  ASSIGN_OR_RETURN(const bool has_history, has_history_since(client, target_, target_.start_time));
   if ((!has_history || !has_identity_columns_) &&
       entries.back().microseconds < target_.start_microseconds) {
-    ASSIGN_OR_RETURN(lacks_rows, has_expected_row_count(reader));
+    ASSIGN_OR_RETURN(lacks_rows, has_expected_row_count(client));
   }
   if (lacks_rows) return {};
   return make_foreign_entry_error(entries);

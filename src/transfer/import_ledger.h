@@ -51,8 +51,8 @@ class ImportLedger {
   /// Fails if the name now refers to another table. The open transaction must have locked it.
   [[nodiscard]] Status check_table_identity(SqlClient& client) const;
   /// Fails if the table can have received the rows of `objects` from another one since `open`.
-  /// It reads the proof of the contrary on a new connection to `dsn`.
-  [[nodiscard]] Status check_moved_rows(SqlClient& client, const std::string& dsn,
+  /// Follows `finish_batch`.
+  [[nodiscard]] Status check_moved_rows(SqlClient& client,
                                         std::span<const ObjectInput> objects) const;
 
  private:
@@ -109,7 +109,7 @@ class ImportLedger {
   /// Whether the history proves that only this table's own batches gave it rows from `since` on.
   Result<bool> has_only_own_batches(SqlClient& client, const std::string& since) const;
   /// Whether the table has the definition that it had at `open`, and its row count has changed by
-  /// exactly that of the committed `loaded_batches_`. No transaction may be open.
+  /// exactly that of the `loaded_batches_` that the open transaction sees.
   Result<bool> has_expected_row_count(SqlClient& client) const;
   std::unexpected<Error> make_foreign_entry_error(std::span<const ForeignEntry> entries) const;
   std::unexpected<Error> make_change_error(std::string_view url) const;

@@ -95,12 +95,16 @@ Result<std::optional<PartitionRemoval>> PartitionRemoval::fetch(SqlClient& clien
 
 Result<bool> has_history_since(SqlClient& client, const ImportTarget& target,
                                const std::string& since) {
+  const bool needs_savepoint = client.is_in_transaction();
+  if (needs_savepoint) RETURN_IF_ERROR(client.execute("SAVEPOINT history_test"));
   const auto rows = client.fetch_rows(
       fmt::format("SELECT * FROM {}.{} FOR SYSTEM_TIME AS OF $1::timestamptz LIMIT 0",
                   quote_identifier(target.schema), quote_identifier(target.stored_name)),
       {since});
-  if (rows || rows.error().code == ErrorCode::kDataException) return rows.has_value();
-  return std::unexpected(rows.error());
+  if (!rows && rows.error().code != ErrorCode::kDataException) return std::unexpected(rows.error());
+  if (needs_savepoint)
+    RETURN_IF_ERROR(client.execute("ROLLBACK TO history_test; RELEASE history_test"));
+  return rows.has_value();
 }
 
 }  // namespace fenceline::transfer

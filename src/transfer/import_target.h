@@ -61,7 +61,7 @@ struct PartitionRemoval {
 };
 
 /// Whether `RowHistory::fetch` sees every commit from `since` on. It does not if the user may not
-/// read the table, or if that part of the history has expired. No transaction may be open.
+/// read the table, or if that part of the history has expired.
 Result<bool> has_history_since(SqlClient& client, const ImportTarget& target,
                                const std::string& since);
 

@@ -125,7 +125,7 @@ class BatchImport {
           load_files(client, quote_table_name(request_.table), files, request_.options, progress_));
       RETURN_IF_ERROR(ledger_.finish_batch(client, objects, row_count));
       RETURN_IF_ERROR(ledger_.check_table_identity(client));
-      RETURN_IF_ERROR(ledger_.check_moved_rows(client, request_.dsn, objects));
+      RETURN_IF_ERROR(ledger_.check_moved_rows(client, objects));
       outcome = {files.size(), row_count};
       // An entry implies that the table has had rows.
       if (row_count == 0 && files.size() == batch.size()) return {};

@@ -142,6 +142,10 @@ Result<SqlClient> SqlClient::connect(const std::string& dsn) {
   return client;
 }
 
+bool SqlClient::is_in_transaction() const {
+  return PQtransactionStatus(connection_.get()) != PQTRANS_IDLE;
+}
+
 Status SqlClient::execute(const std::string& sql) {
   RETURN_IF_ERROR(check_result(connection_.get(), PQexec(connection_.get(), sql.c_str())));
   return {};

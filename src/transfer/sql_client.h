@@ -32,14 +32,15 @@ std::string quote_literal(std::string_view text);
 std::string quote_table_name(std::string_view name);
 
 /// A blocking libpq connection. Destroying it rolls back the open transaction. After an error in a
-/// transaction or a COPY, it may only be destroyed. Errors: kConnectionFailure;
-/// kSerializationFailure if the server's error says that a retry on the primary may succeed;
-/// kDataException for its other errors.
+/// transaction or a COPY, it may only be destroyed, or rolled back to a savepoint. Errors:
+/// kConnectionFailure; kSerializationFailure if the server's error says that a retry on the primary
+/// may succeed; kDataException for its other errors.
 class SqlClient {
  public:
   /// libpq's environment variables supply what `dsn` omits.
   static Result<SqlClient> connect(const std::string& dsn);
 
+  bool is_in_transaction() const;
   [[nodiscard]] Status execute(const std::string& sql);
   /// `sql` returns one row with one non-negative integer.
   Result<std::uint64_t> fetch_integer(const std::string& sql);

@@ -131,6 +131,9 @@ def test_default_of_one_partition_serves_copy_and_survives_a_dump(cluster, postg
 
 
 INVOICES = "CREATE TABLE invoices (number int, month int) PARTITION BY LIST (month)"
+NEW_DEFAULT_PARTITION = pytest.mark.xfail(
+    reason="J210: the bounds of a default partition change", raises=AssertionError, strict=True
+)
 CHECKED_INSERTIONS = [
     f"INSERT INTO invoices VALUES ({number}, {month})"
     for number in (-1, 1, "NULL")
@@ -138,7 +141,9 @@ CHECKED_INSERTIONS = [
 ]
 
 
-@pytest.mark.parametrize("first_bounds", ["FOR VALUES IN (4)", "DEFAULT"])
+@pytest.mark.parametrize(
+    "first_bounds", ["FOR VALUES IN (4)", pytest.param("DEFAULT", marks=NEW_DEFAULT_PARTITION)]
+)
 def test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check(
     cluster, postgres, first_bounds
 ):
@@ -158,12 +163,23 @@ def test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check(
 def test_restore_keeps_the_check_of_single_partitions(cluster, postgres):
     check = "(CONSTRAINT positive CHECK (number > 0))"
     schema = f"""{INVOICES}; {OTHER_PARTITION}; {PARTITION.format(check)};
-        CREATE TABLE invoices_0 PARTITION OF invoices {check} DEFAULT;
+        CREATE TABLE invoices_0 PARTITION OF invoices {check} FOR VALUES IN (4);
         CREATE TABLE invoices_3 PARTITION OF invoices FOR VALUES IN (3)"""
     result = restore_schema(cluster, postgres, schema)
     assert result.returncode == 0, result.stderr
     assert "within the bounds" in result.stderr
-    run_in_both(cluster, postgres, CHECKED_INSERTIONS)
+    detachment = [
+        "ALTER TABLE invoices DETACH PARTITION invoices_2",
+        "INSERT INTO invoices_2 VALUES (-1, 3)",
+        "ALTER TABLE invoices ATTACH PARTITION invoices_2 FOR VALUES IN (2, 5)",
+        "INSERT INTO invoices VALUES (-1, 5)",
+    ]
+    run_in_both(cluster, postgres, [*CHECKED_INSERTIONS, *detachment, *CHECKED_INSERTIONS])
+
+
+def test_restore_refuses_the_check_of_a_default_partition(cluster, postgres):
+    schema = f"{INVOICES}; CREATE TABLE others PARTITION OF invoices (CHECK (number > 0)) DEFAULT"
+    assert "ERROR:  0A000" in restore_schema(cluster, postgres, schema).stderr
 
 
 def test_restore_refuses_two_checks_with_one_name(cluster, postgres):

@@ -235,3 +235,37 @@ def test_statement_that_is_described_again_refuses_a_value_of_a_former_size(
             b"0A000"
         ] * 2
     assert fetch_column(migrator, "id") == []
+
+
+@pytest.mark.parametrize("type_name", ["real", "text", "bigint", "numeric"])
+def test_reverted_migration_misreads_no_described_type(client, migrator, type_name):
+    prepare_shared_insertion(client)
+    migrator.execute(f"ALTER TABLE payments ALTER id TYPE {type_name}")
+    type_oid = client.pgconn.describe_prepared(b"shared").param_type(0)
+    migrator.execute("ALTER TABLE payments ALTER id TYPE int USING 0")
+    if type_name in ("real", "text"):
+        assert type_oid == INT4_OID
+    else:
+        assert insert_binary(client, bytes(8)) == b"0A000"
+    assert insert_binary(client, (7).to_bytes(4)) is None
+    assert fetch_column(migrator, "id") == ["7"]
+
+
+@pytest.mark.parametrize("is_detached", [False, True])
+def test_cached_description_follows_the_name_of_a_partition(client, migrator, is_detached):
+    attachment = "ALTER TABLE parent ATTACH PARTITION payments DEFAULT"
+    migrator.execute(
+        "DROP TABLE IF EXISTS parent; CREATE TABLE parent (LIKE payments) PARTITION BY LIST (id)"
+    )
+    if is_detached:
+        migrator.execute(attachment)
+    types = describe_copy_types(client)
+    migrator.execute("ALTER TABLE parent DETACH PARTITION payments" if is_detached else attachment)
+    migrator.execute(
+        f"ALTER TABLE {'payments' if is_detached else 'parent'} ALTER amount TYPE float8"
+    )
+    if not is_detached:
+        with expect_error("40001"):
+            copy_payment(client, types)
+    with expect_disconnection():
+        copy_payment(client, types)

@@ -23,23 +23,31 @@ std::string find_branches(const TableDefinition& table, std::string_view name) {
   return text.starts_with(kPrefix) && text.contains(kSeparator) ? text.substr(kPrefix.size()) : "";
 }
 
-/// Sets the constraint `name` to `branches`, after a branch for the partition `index`.
-Task<Status> add_branch(Environment& environment, TableEditor& parent, std::size_t index,
-                        bool is_exempt, std::string name, std::string branches) {
+Task<Result<CheckDefinition>> define_named_check(Environment& environment,
+                                                 const TableEditor& parent, std::string name,
+                                                 std::string text) {
+  CO_ASSIGN_OR_RETURN(CheckDefinition check,
+                      co_await define_locked_check(environment.context, parent.get_name().name,
+                                                   parent.get_definition(), text));
+  check.name = std::move(name);
+  co_return check;
+}
+
+/// Returns the branch of the partition `index`, as a stored constraint has it.
+Task<Result<std::string>> format_branch(Environment& environment, const TableEditor& parent,
+                                        std::size_t index) {
+  constexpr std::string_view kEnd = "END";
   const TableDefinition& table = parent.get_definition();
   const CheckDefinition bounds{"",
                                make_bounds_condition(parent.get_partitions(), index,
                                                      table.get_column(table.partition_column).type),
                                {table.partition_column}};
-  const std::string text = fmt::format("{}WHEN {} THEN {} {}", kPrefix, format_check(table, bounds),
-                                       is_exempt, branches);
-  CO_ASSIGN_OR_RETURN(
-      CheckDefinition check,
-      co_await define_locked_check(environment.context, parent.get_name().name, table, text));
-  check.name = std::move(name);
-  std::erase_if(parent.edit_definition().checks,
-                [&](const CheckDefinition& other) { return other.name == check.name; });
-  co_return add_check(parent, std::move(check));
+  std::string text =
+      fmt::format("{}WHEN {} THEN false {}", kPrefix, format_check(table, bounds), kEnd);
+  CO_ASSIGN_OR_RETURN(const CheckDefinition check,
+                      co_await define_named_check(environment, parent, "", text));
+  text = format_check(table, check);
+  co_return text.substr(kPrefix.size(), text.size() - kPrefix.size() - kEnd.size());
 }
 
 }  // namespace
@@ -47,29 +55,27 @@ Task<Status> add_branch(Environment& environment, TableEditor& parent, std::size
 Task<Status> add_bounded_checks(Environment& environment, TableEditor& parent, std::size_t index,
                                 const TableDefinition& table,
                                 std::vector<CheckDefinition>& checks) {
-  if (!is_restore_session(*environment.context.settings)) co_return Status();
+  if (parent.get_partitions().get_view(index).is_default()) co_return Status();
   const TableDefinition& definition = parent.get_definition();
-  // The bounds of the default partition have included those of this one.
-  const std::vector<CheckDefinition> wide_checks =
-      definition.has_default_partition ? definition.checks : std::vector<CheckDefinition>();
-  for (const CheckDefinition& check : wide_checks) {
-    const std::string branches = find_branches(definition, check.name);
-    if (branches.empty() || std::ranges::contains(table.checks, check.name, &CheckDefinition::name))
-      continue;
-    CO_RETURN_IF_ERROR(
-        co_await add_branch(environment, parent, index, /*is_exempt=*/true, check.name, branches));
-  }
   const std::vector<CheckDefinition> candidates = std::exchange(checks, {});
   for (const CheckDefinition& check : candidates) {
     const std::string suffix = format_suffix(table, check);
-    const bool is_new = !find_constraint(parent.get_name().name, definition, check.name);
+    const bool is_new = is_restore_session(*environment.context.settings) &&
+                        !find_constraint(parent.get_name().name, definition, check.name);
     const std::string branches = is_new ? suffix : find_branches(definition, check.name);
     if (!check.is_validated || !branches.ends_with(suffix)) {
       checks.push_back(check);
       continue;
     }
-    CO_RETURN_IF_ERROR(
-        co_await add_branch(environment, parent, index, /*is_exempt=*/false, check.name, branches));
+    CO_ASSIGN_OR_RETURN(const std::string branch,
+                        co_await format_branch(environment, parent, index));
+    if (branches.contains(branch)) continue;
+    const std::string text = fmt::format("{}{}{}", kPrefix, branch, branches);
+    CO_ASSIGN_OR_RETURN(CheckDefinition bounded,
+                        co_await define_named_check(environment, parent, check.name, text));
+    std::erase_if(parent.edit_definition().checks,
+                  [&](const CheckDefinition& other) { return other.name == check.name; });
+    CO_RETURN_IF_ERROR(add_check(parent, std::move(bounded)));
     if (!is_new) continue;
     environment.notices.push_back(
         {.severity = NoticeSeverity::kWarning,
@@ -78,6 +84,26 @@ Task<Status> add_bounded_checks(Environment& environment, TableEditor& parent, s
                                 check.name, parent.get_name().name)});
   }
   co_return Status();
+}
+
+Task<Result<std::vector<CheckDefinition>>> list_detached_checks(Environment& environment,
+                                                                const TableEditor& parent,
+                                                                std::size_t index) {
+  std::vector<CheckDefinition> checks = parent.get_definition().checks;
+  if (parent.get_partitions().get_view(index).is_default()) co_return checks;
+  for (CheckDefinition& check : checks) {
+    const std::string branches = find_branches(parent.get_definition(), check.name);
+    if (!check.is_validated || !branches.ends_with(')')) continue;
+    CO_ASSIGN_OR_RETURN(const std::string branch,
+                        co_await format_branch(environment, parent, index));
+    if (!branches.contains(branch)) continue;
+    // Without the parentheses of `format_suffix`.
+    const std::size_t offset = branches.find(kSeparator) + kSeparator.size() + 1;
+    const std::string condition = branches.substr(offset, branches.size() - offset - 1);
+    CO_ASSIGN_OR_RETURN(check,
+                        co_await define_named_check(environment, parent, check.name, condition));
+  }
+  co_return checks;
 }
 
 void drop_bounded_check(const Environment& environment, TableEditor& table,

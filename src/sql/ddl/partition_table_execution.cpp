@@ -166,13 +166,16 @@ Task<Status> keep_defaults(Environment& environment, TableEditor& parent,
 
 /// Creates an empty table with the columns, constraints and indexes of `parent`.
 Task<Result<TableState>> create_detached_table(Environment& environment,
-                                               const TableDefinition& parent,
+                                               const TableEditor& parent_editor, std::size_t index,
                                                const QualifiedName& name) {
+  CO_ASSIGN_OR_RETURN(std::vector<CheckDefinition> checks,
+                      co_await list_detached_checks(environment, parent_editor, index));
+  const TableDefinition& parent = parent_editor.get_definition();
   TableEditor editor(environment.get_transaction(), name, parent.owner);
   TableDefinition& table = editor.edit_definition();
   table.columns = parent.columns;
   table.next_column_id = parent.next_column_id;
-  table.checks = parent.checks;
+  table.checks = std::move(checks);
   table.foreign_keys = parent.foreign_keys;
   for (ColumnDefinition& column : table.columns) {
     column.select_default(name.name);
@@ -313,7 +316,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor,
   editor.finish();
   CO_RETURN_IF_ERROR(co_await editor.reserve_name(name.name, "", ""));
   CO_ASSIGN_OR_RETURN(const TableState state,
-                      co_await create_detached_table(environment, editor.get_definition(), name));
+                      co_await create_detached_table(environment, editor, index, name));
   TableEditor table = environment.make_editor(state);
   CO_RETURN_IF_ERROR(co_await editor.exchange_partition(index, table));
   table.finish();

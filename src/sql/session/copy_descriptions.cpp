@@ -15,9 +15,8 @@ namespace {
 /// Drivers cache at most 512 descriptions by default.
 constexpr std::size_t kMaxDescriptionCount = 2048;
 
-std::size_t hash_target(const TableName& table, std::string_view partition_name,
-                        const std::vector<std::string>& column_list) {
-  return absl::HashOf(table.schema, table.name, partition_name, column_list);
+std::size_t hash_target(const std::string& name, const std::vector<std::string>& column_list) {
+  return absl::HashOf(name, column_list);
 }
 
 std::size_t hash_types(std::span<const ResultColumn> columns) {
@@ -50,9 +49,9 @@ void CopyDescriptions::record_description(std::string_view sql, const QueryPlan&
   if (!sql.contains('*') || columns.size() != definition.columns.size())
     column_list =
         columns | std::views::transform(&ResultColumn::name) | std::ranges::to<std::vector>();
-  const std::string partition_name =
-      selects_partition(definition) ? definition.checks.front().name : "";
-  descriptions_[absl::HashOf(sql)] = {hash_target(table.name, partition_name, column_list),
+  const std::string& name =
+      selects_partition(definition) ? definition.checks.front().name : table.name.name;
+  descriptions_[absl::HashOf(sql)] = {table.name.schema, hash_target(name, column_list),
                                       hash_types(columns), ++use_count_};
   if (descriptions_.size() <= kMaxDescriptionCount) return;
   descriptions_.erase(std::ranges::min_element(
@@ -63,12 +62,14 @@ void CopyDescriptions::record_execution(std::string_view sql) {
   if (!descriptions_.empty()) descriptions_.erase(absl::HashOf(sql));
 }
 
-Status CopyDescriptions::check_types(const CopyStatement& copy, std::string_view partition_name,
+Status CopyDescriptions::check_types(const CopyStatement& copy, const TableName& name,
+                                     std::string_view schema,
                                      std::span<const ResultColumn> columns) {
-  const std::size_t target_hash = hash_target(copy.table, partition_name, copy.columns);
+  const std::size_t target_hash = hash_target(name.name, copy.columns);
   Description* latest = nullptr;
   for (Description& description : descriptions_ | std::views::values) {
     if (description.target_hash == target_hash &&
+        (description.schema == name.schema || description.schema == schema) &&
         (latest == nullptr || description.use_number > latest->use_number))
       latest = &description;
   }
@@ -78,7 +79,7 @@ Status CopyDescriptions::check_types(const CopyStatement& copy, std::string_view
   return make_error(ErrorCode::kAdminShutdown,
                     "the column types of a binary COPY into \"{}\" have changed since this "
                     "connection described them; reconnect and retry",
-                    copy.table);
+                    name);
 }
 
 }  // namespace fenceline

@@ -23,14 +23,17 @@ class CopyDescriptions {
   void record_description(std::string_view sql, const QueryPlan& plan);
   void record_execution(std::string_view sql);
 
-  /// `copy.table` is the parent if `partition_name` is not empty. `columns` are the current ones
-  /// that it fills. Errors: kAdminShutdown, since only a new connection has no cached description.
-  [[nodiscard]] Status check_types(const CopyStatement& copy, std::string_view partition_name,
-                                   std::span<const ResultColumn> columns);
+  /// `name` is the table or partition as `copy` was written, and `schema` the one that has it.
+  /// `columns` are the current ones that it fills.
+  /// Errors: kAdminShutdown, since only a new connection has no cached description.
+  [[nodiscard]] Status check_types(const CopyStatement& copy, const TableName& name,
+                                   std::string_view schema, std::span<const ResultColumn> columns);
 
  private:
   struct Description {
-    /// Of the table and the column list of the COPY that it serves.
+    /// As the query has written it, but always resolved for a partition.
+    std::string schema;
+    /// Of the table's name and the column list of the COPY that it serves.
     std::size_t target_hash = 0;
     std::size_t type_hash = 0;
     /// The value of `use_count_` at its last use.

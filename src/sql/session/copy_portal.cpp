@@ -134,6 +134,7 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     CO_RETURN_IF_ERROR(session_.transaction.check_writable(kCommand));
     CO_ASSIGN_OR_RETURN(context_, co_await session_.make_context());
     CO_ASSIGN_OR_RETURN(const auto parent, co_await find_parent_table(context_, copy_.table));
+    const TableName written_name = copy_.table;
     const std::string partition_name = parent ? std::exchange(copy_.table, *parent).name : "";
     CO_ASSIGN_OR_RETURN(const auto initial_definition, co_await load_definition());
     CO_ASSIGN_OR_RETURN(writer_, session_.get_writer(kCommand));
@@ -150,7 +151,7 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
         context_, copy_, table, initial_definition));
     const TableDefinition& definition = *table.version->definition;
     CO_ASSIGN_OR_RETURN(const auto indexes, resolve_copy_columns(copy_, definition));
-    co_return session_.copy_descriptions.check_types(copy_, partition_name,
+    co_return session_.copy_descriptions.check_types(copy_, written_name, table.entry.name.schema,
                                                      select_columns(definition, indexes));
   }
 

@@ -212,3 +212,28 @@ def test_loads_the_files_of_another_table_into_an_empty_one_without_the_history(
     source.run_import(table="source")
     source.run_import(f"--jobs={job_count}", dsn=loader_dsn)
     assert source.read_rows() == MONTH_ROWS
+
+
+@pytest.mark.parametrize("sees_history", [False, True])
+@pytest.mark.parametrize("moves_rows", [False, True])
+def test_batch_reads_its_proof_on_its_own_connection(
+    cluster, database, source, loader_dsn, sees_history, moves_rows
+):
+    """A second connection would wait for ever in a pool that the batches occupy."""
+    startup_messages = []
+
+    def observe_messages(data):
+        if b"application_name\0fenceline\0" in data:
+            startup_messages.append(data)
+        # This follows the load.
+        if moves_rows and b"set_config" in data:
+            database.execute("INSERT INTO target SELECT 3, id FROM source")
+        return data
+
+    with start_rewriting_proxy(cluster.dsns["candidate-1"], observe_messages) as dsn:
+        if not sees_history:
+            dsn = make_conninfo(dsn, user=conninfo_to_dict(loader_dsn)["user"], password="loader")
+        output = source.run_import(key="month=2", dsn=dsn, exit_status=int(moves_rows))
+    assert ("another table" if moves_rows else "imported 2 rows") in output
+    # One connection prepares the import, and one loads the batch.
+    assert len(startup_messages) == 2
