@@ -1,5 +1,8 @@
 #include "transaction/change_recorder.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <ranges>
 #include <set>
@@ -64,6 +67,15 @@ std::vector<PartitionChange> list_partition_changes(const PartitionMap& base,
   return changes;
 }
 
+/// Removes the commands that add or drop a partition under the name of a table.
+std::string omit_partition_commands(std::string_view commands) {
+  const auto is_other_command = [](std::string_view command) {
+    return command != "CREATE TABLE" && command != "DROP TABLE";
+  };
+  const std::vector<std::string_view> names = absl::StrSplit(commands, ", ", is_other_command);
+  return absl::StrJoin(names, ", ");
+}
+
 /// Ignores the fields that describe the partitions.
 bool is_redefined(TableDefinition base, const TableDefinition& current) {
   base.has_partition_tables = current.has_partition_tables;
@@ -77,7 +89,9 @@ bool needs_table_row(const OpenTable& table, const std::vector<PartitionChange>&
                      const std::string& table_commands) {
   // After a rename, no other row tells that the name now means a table with other rows.
   if (changes.empty() || table.base->entry.name != table.current->entry.name) return true;
-  if (std::ranges::contains(changes, table_commands, &PartitionChange::commands)) return false;
+  if (table_commands.empty() ||
+      std::ranges::contains(changes, table_commands, &PartitionChange::commands))
+    return false;
   return table_commands.contains("RESTORE TABLE") ||
          is_redefined(*table.base->version->definition, *table.current->version->definition);
 }
@@ -210,7 +224,9 @@ std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
     }
     if (const auto& names = scope_.at(id))
       std::erase_if(changes, [&](const auto& change) { return !names->contains(change.name); });
-    const std::string table_commands = format_commands(id, {});
+    const std::string table_commands = changes.empty()
+                                           ? format_commands(id, {})
+                                           : omit_partition_commands(format_commands(id, {}));
     for (PartitionChange& change : changes) {
       change.commands = change.rows_after ? format_commands(id, std::string(change.name))
                                           : std::string(kPartitionDrop);

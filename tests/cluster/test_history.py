@@ -205,6 +205,11 @@ def test_the_view_names_each_change_and_its_author(connect):
             [("ALTER TABLE, DELETE", "p1"), ("ADD PARTITION", "p3")],
         ),
         ("CREATE TABLE rest PARTITION OF lines DEFAULT", [("ADD PARTITION", "rest")]),
+        (
+            "CREATE TABLE rest PARTITION OF lines DEFAULT; COMMIT;"
+            "ALTER TABLE lines DROP note; DROP TABLE rest",
+            [("DROP PARTITION", "rest"), ("ALTER TABLE", None)],
+        ),
     ],
 )
 def test_partition_rows_hide_no_change_of_the_table(connect, script, expected):
