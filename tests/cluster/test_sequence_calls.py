@@ -296,6 +296,7 @@ LABEL = "(SELECT prefix || currval('n') FROM settings)"
         "UPDATE invoices SET number = currval('n'), label = (SELECT nextval('n'))",
         f"INSERT INTO invoices (number) VALUES (nextval('n')) RETURNING {LABEL}",
         f"SELECT nextval('n'), {LABEL} FROM invoices LIMIT 1",
+        "SELECT nextval((ARRAY['n', 'invoices_id_seq'])[g]), (SELECT lastval()) FROM ids",
         "SELECT nextval('n'), unnest(ARRAY[currval('n')])",
         "SELECT (SELECT currval('n')), max(nextval('n')) FROM invoices",
         "WITH w AS (SELECT currval('n') v) SELECT nextval('n') UNION ALL SELECT v FROM w",
@@ -395,6 +396,8 @@ def test_subquery_in_an_unused_branch_does_not_fail(connections, statement, subq
         "SELECT CASE g WHEN 2 THEN {} ELSE nextval('n') END FROM ids",
         "SELECT {}, coalesce(nullif(g, 1), nextval('n')) FROM ids",
         "SELECT g = 1 OR nextval('n') > 0, {} FROM ids",
+        "SELECT nextval(CASE g WHEN 2 THEN 'n' END), {} FROM ids",
+        "SELECT setval('n', nullif(g, 1) * 10), {} FROM ids",
         """INSERT INTO invoices (id, number)
         SELECT 5 + g, CASE g WHEN 2 THEN nextval('n') END FROM ids RETURNING {}""",
     ],

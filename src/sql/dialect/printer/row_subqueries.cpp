@@ -72,8 +72,16 @@ class SubqueryFinder {
     for (const Bound argument : node->arguments)
       evaluates_all_arguments ? visit_expression(argument, writes)
                               : visit_branch({&argument, 1}, writes);
-    if (node->kind == kCall && takes_sequence(node->name))
-      (node->name == "currval" ? reads_ : writes).insert(get_call_index(*node));
+    if (node->kind != kCall || !takes_sequence(node->name)) return;
+    // With a variable argument, each row can write another sequence, or none.
+    const auto is_variable = [](Bound value) {
+      return value->flags.is_variable || value->flags.is_volatile;
+    };
+    if (node->name == "currval") {
+      reads_.insert(get_call_index(*node));
+    } else if (std::ranges::none_of(node->arguments, is_variable)) {
+      writes.insert(get_call_index(*node));
+    }
   }
 
   /// For expressions that a row may skip.

@@ -54,6 +54,11 @@ bool can_skip_operands(const duckdb::Expression& node) {
          node.GetExpressionType() == duckdb::ExpressionType::OPERATOR_COALESCE;
 }
 
+/// Whether each row can pass another sequence, or NULL, to the function `call`.
+bool has_variable_argument(const duckdb::Expression& call) {
+  return !std::ranges::all_of(get_function_call(call)->children, &duckdb::Expression::IsFoldable);
+}
+
 /// Whether the sequence value of one term of `node` decides whether another term takes one.
 bool has_dependent_writes(const duckdb::Expression& node) {
   const auto has_write = [](const auto& term) {
@@ -85,6 +90,7 @@ bool has_interleaved_sequence_calls(duckdb::LogicalOperator& plan) {
   };
   return has_expression(plan, [&](const duckdb::Expression& node) {
     return has_dependent_writes(node) ||
+           (is_conflicting_write(node) && has_variable_argument(node)) ||
            (can_skip_operands(node) && contains_expression(node, is_conflicting_write));
   });
 }
