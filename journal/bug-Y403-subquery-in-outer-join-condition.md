@@ -12,5 +12,6 @@ or if all other terms compare a value of one input with a value of the other.
 
 **Fix.** The printer applies that rule to the whole condition, and otherwise filters the right input in a lateral subquery.
 
-**Cost.** None. `MERGE` has no lateral form, so each of its terms on one input becomes a comparison with a true value of
+**Cost.** A lateral filter whose only equality has a subquery compares all pairs of rows.
+`MERGE` has no lateral form, so each of its terms on one input becomes a comparison with a true value of
 the other. It still refuses a subquery beside a term such as `a.x + b.x > 0`.

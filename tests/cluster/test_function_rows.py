@@ -146,3 +146,16 @@ def test_change_guards_the_expansion_within_a_join(connections, change):
     for connection in connections:
         with connection.transaction(force_rollback=True):
             assert connection.execute(query).rowcount == 1
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id, e FROM {} AND e = '3' FOR UPDATE OF notes",
+        "SELECT (SELECT count(*) FROM {} AND id <= n) FROM generate_series(1, 5) n ORDER BY n",
+    ],
+)
+def test_conditions_guard_an_expansion_that_stays_in_its_join(connections, query):
+    query = query.format("notes JOIN jsonb_array_elements(body) e ON e <> '1' WHERE kind = 'list'")
+    connection, reference = connections
+    assert connection.execute(query).fetchall() == reference.execute(query).fetchall()

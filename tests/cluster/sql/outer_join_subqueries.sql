@@ -13,3 +13,8 @@ SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.account_id = a.id AND N
 SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON a.id > 1 AND l.account_id = a.id + (SELECT 1);
 SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.account_id + a.id = (SELECT 4);
 SELECT a.id, l.id FROM accounts a LEFT JOIN lines l ON l.account_id = a.id AND a.id < (SELECT max(id) FROM accounts b WHERE b.parent_id = a.id);
+-- A constant term leaves the hash join. All pairs of these rows would take hours.
+SET statement_timeout = '60s';
+SELECT count(b) FROM generate_series(1, 300000) a LEFT JOIN generate_series(1, 300000) b ON a = b + (SELECT 1) AND 1 = 1;
+SELECT count(b) FROM generate_series(1, 300000) a LEFT JOIN generate_series(1, 300000) b ON a = b + (SELECT 1) AND 1 = 0;
+RESET statement_timeout;

@@ -38,23 +38,27 @@ std::string print_guards(std::span<const BoundFrom* const> inputs, Bound filter,
 }  // namespace
 
 bool can_move_expansion(const Printer& printer) {
+  // The subquery would hide the row ID of a locked table.
+  if (printer.is_correlated || printer.statement.locks_rows) return false;
   const RelationUse kind = printer.statement.kind;
   return printer.level != nullptr || (kind != RelationUse::kUpdate && kind != RelationUse::kDelete);
 }
 
-std::string guard_inputs(std::span<const BoundFrom* const> inputs, std::string_view sql,
-                         Bound filter, Printer& printer) {
-  const std::string guards = print_guards(inputs, filter, printer);
+std::string guard_input(const BoundFrom* input, std::string_view sql, Bound filter,
+                        Printer& printer) {
+  const bool is_join = input->kind == BoundFromKind::kJoin;
+  if (is_join && printer.statement.locks_rows) return std::string(sql);
+  const std::string guards = print_guards({&input, 1}, filter, printer);
   if (guards.empty()) return std::string(sql);
-  return nest_inputs(inputs, fmt::format("FROM {} WHERE true{}", sql, guards), printer);
+  const std::string clauses = fmt::format("FROM {} WHERE true{}", sql, guards);
+  // The alias stays, with the row ID of a locked table.
+  return is_join
+             ? nest_inputs({&input, 1}, clauses, printer)
+             : fmt::format("(SELECT * {}) AS {}", clauses, printer.sources[input->source].alias);
 }
 
-bool reads_document(const BoundFrom& item, std::span<const BoundFrom* const> inputs,
-                    const Printer& printer) {
-  // The subquery would hide the row ID of a locked table.
-  if (item.kind != BoundFromKind::kFunction || item.functions.size() != 1 ||
-      printer.is_correlated || printer.statement.locks_rows)
-    return false;
+bool reads_document(const BoundFrom& item, std::span<const BoundFrom* const> inputs) {
+  if (item.kind != BoundFromKind::kFunction || item.functions.size() != 1) return false;
   const BoundExpression& call = *item.functions[0];
   if (call.kind != BoundKind::kUnnest || call.flags.is_volatile || call.flags.has_subquery ||
       call.arguments[0]->name == "generate_series")

@@ -103,6 +103,8 @@ PrintedQuery print_function(const BoundFrom& item, Printer& printer) {
   return query;
 }
 
+bool is_constant_term(Bound term) { return !term->flags.is_variable && !term->flags.is_volatile; }
+
 /// Whether a LEFT JOIN of DuckDB accepts `condition`. A term that reads only the source `right`
 /// filters that input. If another term has a subquery, all others must compare a value of one input
 /// with a value of the other. It disregards sources before `first_source`.
@@ -119,7 +121,7 @@ bool is_native_join_condition(Bound condition, SourceId first_source, SourceId r
   bool has_subquery = false;
   bool has_only_comparisons = true;
   for (const Bound term : get_conjuncts(condition)) {
-    if (get_inputs(term) == kRight) continue;
+    if (get_inputs(term) == kRight || is_constant_term(term)) continue;
     has_subquery |= term->flags.has_subquery;
     has_only_comparisons &=
         term->kind == BoundKind::kComparison &&
@@ -169,12 +171,15 @@ std::string print_item(const BoundFrom& item, Bound filter, Printer& printer);
 
 /// DuckDB merges equal terms, and evaluates the operands of a comparison once for each input row.
 /// A CASE makes it evaluate each volatile term for each pair of rows.
-std::string print_join_condition(Bound condition, Printer& printer) {
+/// Unless `right_column` is empty, each constant term reads it, and so filters the right input.
+std::string print_join_condition(Bound condition, std::string_view right_column, Printer& printer) {
   if (condition == nullptr) return "true";
   std::vector<std::string> terms;
   for (const Bound term : get_conjuncts(condition)) {
     TypedSql value = print_expression(term, printer);
     if (value.is_volatile) value = make_null_unless(make_opaque_condition(terms.size() + 2), value);
+    if (is_constant_term(term) && !right_column.empty())
+      value.sql = fmt::format("({} OR ({} IS NULL AND false))", value.sql, right_column);
     terms.push_back(std::move(value.sql));
   }
   return fmt::format("({})", fmt::join(terms, " AND "));
@@ -200,13 +205,13 @@ std::string print_join(const BoundFrom& join, Bound filter, Printer& printer) {
   const bool is_inner = join.join_kind == JoinKind::kInner;
   // A condition of WHERE must see the NULLs with which an outer join extends a row.
   std::string left = print_item(*join.left, is_inner || is_left ? filter : nullptr, printer);
-  if ((is_inner || is_left) && reads_document(*join.right, {&join.left, 1}, printer)) {
+  if ((is_inner || is_left) && reads_document(*join.right, {&join.left, 1})) {
     const bool is_unconditional = is_unconditional_join(join);
     const std::array filters{filter, is_inner && !is_unconditional ? join.condition : nullptr};
     const std::array inputs{join.left, join.right};
     if (!can_move_expansion(printer) ||
         (!is_unconditional && (is_left || join.condition->flags.is_volatile))) {
-      left = guard_inputs({&join.left, 1}, left, filter, printer);
+      left = guard_input(join.left, left, filter, printer);
     } else {
       std::string rows = expand_document(inputs, left, filters, is_left, printer);
       if (is_unconditional) return rows;
@@ -226,7 +231,11 @@ std::string print_join(const BoundFrom& join, Bound filter, Printer& printer) {
   }
   const bool was_correlated =
       std::exchange(printer.is_correlated, printer.is_correlated || is_filtered);
-  std::string condition = print_join_condition(join.condition, printer);
+  std::string right_column;
+  if (is_left && !is_filtered && join.right->kind != BoundFromKind::kJoin &&
+      join.condition != nullptr && join.condition->flags.has_subquery)
+    right_column = printer.sources[join.right->source].alias + ".c0";
+  std::string condition = print_join_condition(join.condition, right_column, printer);
   printer.is_correlated = was_correlated;
   if (is_filtered && join.join_kind == JoinKind::kRight)
     return fmt::format("({} LEFT JOIN {} ON true)", right,
@@ -283,7 +292,7 @@ std::string print_item(const BoundFrom& item, Bound filter, Printer& printer) {
 std::string print_from(std::span<const BoundFrom* const> items, Printer& printer, Bound filter) {
   std::string sql;
   for (std::size_t index = 0; index < items.size(); ++index) {
-    if (can_move_expansion(printer) && reads_document(*items[index], items.first(index), printer)) {
+    if (can_move_expansion(printer) && reads_document(*items[index], items.first(index))) {
       sql = expand_document(items.first(index + 1), sql, {&filter, 1}, false, printer);
     } else {
       sql += (sql.empty() ? "" : ", ") + print_item(*items[index], filter, printer);
