@@ -357,6 +357,11 @@ Task<Result<bool>> TableJobRunner::commit_steps(const TableJob& job, const Table
   bool needs_commit = steps.empty();
   std::size_t finished_count = 0;
   for (PlannedStep& planned : steps) {
+    // A later turn repeats this step.
+    if (!holds_partition_lock(transaction, entry, planned.partition_name)) {
+      planned.sink.roll_back_changes();
+      continue;
+    }
     CO_ASSIGN_OR_RETURN(const auto index, co_await planned.install_result(transaction, version));
     if (!index) continue;
     needs_commit = true;

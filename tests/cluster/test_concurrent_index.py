@@ -1,7 +1,7 @@
 """CREATE INDEX CONCURRENTLY builds in steps that block no writer, and resume after a takeover."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import psycopg
 import pytest
@@ -306,6 +306,29 @@ def test_drop_column_releases_the_objects_of_its_index(start_index_cluster, colu
         connection.execute(drop)
     cluster.wait_for_collection()
     assert not [key for key in cluster.store.list_keys() if key.endswith(".index")]
+
+
+def test_build_needs_no_two_busy_partitions_at_once(start_cluster):
+    cluster = start_cluster(replicas=0)
+    create_lines(cluster)
+    with ThreadPoolExecutor(1) as pool, ExitStack() as stack:
+        monitor, builder, *loaders = (stack.enter_context(cluster.connect()) for _ in range(4))
+        for month in (1, 2):
+            monitor.execute(format_insert("lines", month, 100, 30_000))
+        hold = cluster.store.add_fault("hold_before", method="PUT", key="*.index", count=1)
+        build = pool.submit(builder.execute, CREATE)
+        wait_until(lambda: cluster.store.get_fault(hold)["held"])
+        for month, loader in enumerate(loaders, start=1):
+            loader.execute(f"BEGIN; {format_insert('lines', month, 1_000_000, 2500)}")
+        wait_count = count_lock_waits(cluster)
+        cluster.store.remove_fault(hold)
+        wait_until(lambda: count_lock_waits(cluster) > wait_count)
+        # The build awaits the last partition first.
+        loaders[1].execute("ROLLBACK")
+        wait_until(lambda: read_progress(monitor)[0][1:3] == (2, 3))
+        loaders[0].execute("COMMIT")
+        build.result()
+        check_lookups(monitor)
 
 
 def test_locked_tables_delay_no_build_of_another_table(start_cluster):
