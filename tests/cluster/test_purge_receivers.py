@@ -24,13 +24,17 @@ TRANSFERS = {
 }
 
 
+def restart_with_retention(cluster, retention):
+    cluster.stop()
+    cluster.up_arguments[-1] = f"--history-retention={retention}"
+    cluster.start()
+    Backup(cluster)
+
+
 def expire_history(cluster):
-    for retention in ("1s", "168h"):
-        cluster.stop()
-        cluster.up_arguments[-1] = f"--history-retention={retention}"
-        cluster.start()
-        Backup(cluster)
-        wait_until(lambda: "history_objects" not in cluster.run_offline_command("verify").stdout)
+    restart_with_retention(cluster, "1s")
+    wait_until(lambda: "history_objects" not in cluster.run_offline_command("verify").stdout)
+    restart_with_retention(cluster, "168h")
 
 
 def erase_customers(cluster, writer):
@@ -117,3 +121,19 @@ def test_purge_spares_the_later_users_of_a_staging_table_after_expiry(start_clus
         writer.execute("TRUNCATE staging, invoices")
         erase_customers(cluster, writer)
         assert [count_rows(writer, table, lsn) for table in ("staging", "invoices")] == [1, 1]
+
+
+@pytest.mark.xfail(
+    reason="Z103: a release records no partition as a receiver", strict=True, raises=AssertionError
+)
+def test_purge_rewrites_a_partition_that_has_received_a_deleted_value_before_the_history(
+    start_cluster,
+):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        for script in (LOAD, DELETE, CREATE_TABLE.format("archive")):
+            writer.execute(script)
+        writer.execute(f"{EXCHANGE.format('customers')}; {EXCHANGE.format('archive')}")
+    expire_history(cluster)
+    with cluster.connect() as writer:
+        erase_customers(cluster, writer)
