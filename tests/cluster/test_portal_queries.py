@@ -19,7 +19,7 @@ QUERY_COUNT = int(os.environ.get("FENCELINE_TEST_QUERY_COUNT", "200"))
 #: Whether `REFUSED_INDEXES` and `SLOW_INDEXES` describe the generated queries.
 USES_DEFAULT_QUERIES = (SEED, QUERY_COUNT) == (1, 200)
 #: The indexes of the queries that the general engine refuses, by time zone.
-REFUSED_INDEXES = {"UTC": [66, 87], "America/New_York": [13, 41, 98]}
+REFUSED_INDEXES = {"UTC": [87], "America/New_York": []}
 #: Likewise, the queries for which it needs up to minutes on the complete tables.
 SLOW_INDEXES = {"UTC": [7, 62, 132], "America/New_York": [4, 25, 62, 73, 127]}
 
