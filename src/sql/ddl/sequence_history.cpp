@@ -26,22 +26,34 @@ bool has_integer_type(const ColumnDefinition* column) {
   return !column->type.is_array && is_integer_type(column->type.id);
 }
 
-/// Returns the position of `sequence` after each value of the integer `column`, if it has a value.
+/// Returns the position of `sequence` after the values of the integer `column` that it could return
+/// and that leave it another. The limit counts only if it follows those: otherwise it marks a
+/// special row.
 Task<Result<std::optional<SequencePosition>>> find_column_position(
     const StatementContext& context, const SequenceDefinition& sequence, const TableState& table,
     const ColumnDefinition& column) {
-  const std::string sql = fmt::format("SELECT pg_catalog.{}({})::bigint FROM {}",
-                                      sequence.increment > 0 ? "max" : "min",
-                                      quote_identifier(column.name), kCheckedRowsName);
+  const std::string sql = fmt::format(
+      "SELECT pg_catalog.{0}(value) FILTER (WHERE value::numeric + '{1}'::bigint BETWEEN "
+      "'{2}'::bigint AND '{3}'::bigint), pg_catalog.{0}(value) "
+      "FROM (SELECT {4}::bigint AS value FROM {5}) v "
+      "WHERE value BETWEEN '{2}'::bigint AND '{3}'::bigint",
+      sequence.increment > 0 ? "max" : "min", sequence.increment, sequence.minimum,
+      sequence.maximum, quote_identifier(column.name), kCheckedRowsName);
   const StatementContext query_context =
       make_check_context(context, {table.version->definition, table.version});
   CO_ASSIGN_OR_RETURN(const auto plan, co_await context.planner->prepare(sql, {}, query_context));
   CO_ASSIGN_OR_RETURN(const auto stream, co_await plan->start(query_context, {}));
   CO_ASSIGN_OR_RETURN(const std::optional<RowBatch> rows, co_await stream->fetch_batch());
-  const Value value = rows.value().columns.at(0)->get_value(rows.value().offset);
-  const auto* integer = std::get_if<std::int64_t>(&value);
-  if (integer == nullptr) co_return std::nullopt;
-  co_return SequencePosition{*integer, true};
+  const auto get_position = [&](std::size_t index) {
+    const Value value = rows.value().columns.at(index)->get_value(rows.value().offset);
+    const auto* integer = std::get_if<std::int64_t>(&value);
+    return integer != nullptr ? std::optional(SequencePosition{*integer, true}) : std::nullopt;
+  };
+  const std::optional<SequencePosition> position = get_position(0);
+  const std::optional<SequencePosition> last_position = get_position(1);
+  const bool reaches_limit =
+      position && last_position && get_next_value(sequence, *position) == last_position->value;
+  co_return reaches_limit ? last_position : position;
 }
 
 }  // namespace
