@@ -10,6 +10,7 @@ from support.statements import expect_error
 DAMAGES = {
     "truncated": ("TRUNCATE t RESTART IDENTITY", "SELECT 1"),
     "dropped": ("SELECT 1", "DROP TABLE t"),
+    "recreated": ("SELECT 1", "DROP TABLE t; CREATE TABLE t (id serial PRIMARY KEY, n int)"),
 }
 
 
@@ -43,6 +44,13 @@ def test_restored_sequence_follows_the_values_of_other_sessions(sessions, step, 
     values = take_values(other)
     restorer.execute(ending)
     assert min(take_values(other)) > max(values)
+
+
+def test_restored_sequence_follows_a_block_that_another_session_has_reserved(sessions):
+    restorer, other = sessions
+    block_end = fetch_value(other, "SELECT setval('t_id_seq', nextval('t_id_seq') + 5000)")
+    restorer.execute("COMMIT")
+    assert min(take_values(other)) > block_end
 
 
 def test_commit_fails_if_both_sessions_have_taken_a_value(sessions):

@@ -181,3 +181,18 @@ def test_widened_sequence_ignores_the_errors_of_other_sessions(cluster):
             is_finished.set()
         for client in clients:
             client.result()
+
+
+def test_reservation_does_not_cycle_in_advance(start_cluster):
+    cluster = start_cluster(replicas=0)
+    with cluster.connect() as connection:
+        connection.execute("CREATE SEQUENCE tickets MAXVALUE 9999 START 9968 CYCLE")
+        assert fetch_values(connection, "tickets", 27)[-1] == 9994
+        # Its commit follows a reservation that is in progress.
+        connection.execute("CREATE SEQUENCE barrier; SELECT nextval('barrier')")
+        connection.execute("ALTER SEQUENCE tickets MAXVALUE 999999999 NO CYCLE")
+        assert fetch_values(connection, "tickets", 3) == [9995, 9996, 9997]
+    cluster.stop()
+    cluster.start()
+    with cluster.connect() as connection:
+        assert fetch_values(connection, "tickets", 1)[0] > 9997

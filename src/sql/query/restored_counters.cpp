@@ -23,11 +23,13 @@ struct Succession {
 std::vector<Succession> list_successions(const Transaction& transaction) {
   const auto& tables = transaction.get_write_set().get_tables();
   std::multimap<TableId, const SequenceDefinition*> dropped_by_original_id;
+  std::map<QualifiedName, const SequenceDefinition*> dropped_by_name;
   for (const auto& [id, table] : tables) {
     const SequenceDefinition* former = find_sequence(table.base);
-    if (former != nullptr && !table.current)
-      dropped_by_original_id.emplace(former->original_id != TableId() ? former->original_id : id,
-                                     former);
+    if (former == nullptr || table.current) continue;
+    dropped_by_original_id.emplace(former->original_id != TableId() ? former->original_id : id,
+                                   former);
+    dropped_by_name.emplace(table.base.value().entry.name, former);
   }
   std::vector<Succession> successions;
   for (const auto& [id, table] : tables) {
@@ -39,6 +41,8 @@ std::vector<Succession> list_successions(const Transaction& transaction) {
         successions.push_back({*former, id});
     };
     add_succession(find_sequence(table.base));
+    const auto namesake = dropped_by_name.find(table.current.value().entry.name);
+    if (namesake != dropped_by_name.end()) add_succession(namesake->second);
     const auto [first, end] = dropped_by_original_id.equal_range(sequence->original_id);
     for (auto entry = first; entry != end; ++entry) add_succession(entry->second);
   }

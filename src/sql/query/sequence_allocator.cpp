@@ -19,6 +19,15 @@ bool has_reached(const SequenceDefinition& sequence, std::int64_t value, Int128 
   return sequence.increment > 0 ? value >= limit : value <= limit;
 }
 
+bool is_last_value(const SequenceDefinition& sequence, std::int64_t value) {
+  const Int128 next_value = Int128{value} + sequence.increment;
+  return next_value < sequence.minimum || next_value > sequence.maximum;
+}
+
+bool starts_cycle(const SequenceDefinition& sequence, SequencePosition position) {
+  return sequence.is_cyclic && is_last_value(sequence, position.value);
+}
+
 }  // namespace
 
 SequenceAllocator::Counter& SequenceAllocator::get_counter(const SequenceDefinition& sequence) {
@@ -69,8 +78,11 @@ std::variant<std::int64_t, SequenceAllocator::PendingWrite> SequenceAllocator::t
     counter.definition = sequence.definition;
     counter.available_count = 0;
   }
+  // A position that has cycled in advance would be wrong after NO CYCLE or a wider bound.
+  const bool can_extend = counter.available_count > 0 && !counter.has_failed &&
+                          !starts_cycle(counter.definition, counter.stored.value());
   const bool needs_range =
-      !shares_range && counter.available_count <= (counter.has_failed ? 0 : counter.range_size / 2);
+      !shares_range && counter.available_count <= (can_extend ? counter.range_size / 2 : 0);
   if (needs_range && !counter.write) {
     adapt_range_size(counter);
     start_write(counter, sequence, std::nullopt);
@@ -100,7 +112,10 @@ std::pair<SequenceAllocator::PendingWrite, bool> SequenceAllocator::set_position
   if (counter.write) return {*counter.write, false};
   // Also after a failure: the commit may still appear, and store a position before these values.
   counter.available_count = 0;
-  counter.is_generated = false;
+  // A forward setval() reserves a block of values, unless it exhausts the sequence.
+  counter.is_generated &=
+      has_reached(sequence.definition, position.value, counter.position.value) &&
+      !is_last_value(sequence.definition, position.value);
   counter.range_size = kMinRangeSize / kRangeFactor;
   start_write(counter, sequence, position);
   return {*counter.write, true};

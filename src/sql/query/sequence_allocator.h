@@ -71,7 +71,7 @@ class SequenceAllocator {
     std::optional<PendingWrite> write;
     /// Succeeds when `write` ends, for the callers that its error does not concern.
     PendingWrite write_end;
-    /// Whether `position` is a result of `take_value`.
+    /// Whether `position` is a result of `take_value`, or a later one that setval() has set since.
     bool is_generated = false;
     std::optional<Int128> limit;
   };
