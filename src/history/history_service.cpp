@@ -52,19 +52,23 @@ std::string format_time(absl::Time time) {
 }
 
 std::unexpected<Error> make_range_error(const HistoryReader& reader, HistoryPosition position,
-                                        bool is_future) {
+                                        bool is_future, bool is_backup) {
   const HistoryState& state = reader.get_state();
   const Lsn last_lsn = reader.get_snapshot().get_lsn();
   const Lsn* lsn = std::get_if<Lsn>(&position);
-  const std::string times = state.horizon_time == absl::UnixEpoch()
-                                ? ""
-                                : fmt::format(", or {} to {}", format_time(state.horizon_time),
-                                              format_time(get_server_time()));
+  const std::optional<absl::Time> end_time =
+      is_backup ? state.find_last_commit_time(last_lsn) : get_server_time();
+  const std::string times =
+      state.horizon_time == absl::UnixEpoch() || !end_time
+          ? ""
+          : fmt::format(", or {} to {}", format_time(state.horizon_time), format_time(*end_time));
+  const std::string_view future_cause =
+      is_backup ? "is after the last commit of this backup" : "is in the future";
   return make_error(ErrorCode::kInvalidParameterValue,
                     "{} {}; the available history is lsn={} to lsn={}{}",
                     lsn != nullptr ? fmt::format("lsn={}", *lsn)
                                    : "time " + format_time(std::get<absl::Time>(position)),
-                    is_future ? "is in the future" : "is before the retained history",
+                    is_future ? future_cause : "is before the retained history",
                     std::min(std::max(state.horizon_lsn, Lsn{1}), last_lsn), last_lsn, times);
 }
 
@@ -92,11 +96,12 @@ struct HistoryService::UsedSnapshot {
 };
 
 HistoryService::HistoryService(Catalog& catalog, ReplicationStatus& replication,
-                               HistoryKeeper* keeper, Executor executor)
+                               HistoryKeeper* keeper, Executor executor, bool is_backup)
     : catalog_(catalog),
       replication_(replication),
       keeper_(keeper),
       executor_(std::move(executor)),
+      is_backup_(is_backup),
       start_time_(get_server_time()) {
   if (keeper != nullptr) spawn_task(executor_, run_keeper(*keeper));
 }
@@ -179,9 +184,9 @@ Task<Result<std::shared_ptr<const CatalogSnapshot>>> HistoryService::resolve_pos
   std::shared_ptr<const Lsn> pin = catalog_.pin_history();
   const HistoryReader reader = make_cached_history_reader(catalog_, nullptr);
   // This server's clock can be behind the primary's.
-  if (follows_clock &&
+  if (time != nullptr && (follows_clock || is_backup_) &&
       *time > reader.get_state().find_last_commit_time(reader.get_snapshot().get_lsn()))
-    co_return make_range_error(reader, position, true);
+    co_return make_range_error(reader, position, true, is_backup_);
   std::optional<Lsn> lsn;
   if (time != nullptr) {
     CO_ASSIGN_OR_RETURN(lsn, co_await find_certain_position(reader, *time));
@@ -193,7 +198,7 @@ Task<Result<std::shared_ptr<const CatalogSnapshot>>> HistoryService::resolve_pos
   }
   const Lsn last_lsn = reader.get_snapshot().get_lsn();
   if (lsn > last_lsn || lsn == Lsn() || lsn < std::min(reader.get_state().horizon_lsn, last_lsn))
-    co_return make_range_error(reader, position, lsn > last_lsn);
+    co_return make_range_error(reader, position, lsn > last_lsn, is_backup_);
   CO_ASSIGN_OR_RETURN(auto used, co_await acquire_snapshot(reader, *lsn, std::move(account)));
   const CatalogSnapshot* snapshot = used->snapshot.get();
   auto holder =

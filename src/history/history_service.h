@@ -29,9 +29,10 @@ using HistoryPosition = std::variant<Lsn, absl::Time>;
 /// single-threaded, so that no I/O thread decodes a catalog.
 class HistoryService {
  public:
-  /// `keeper` is null on a replica, and is otherwise run on `executor` from now on.
+  /// `keeper` is null on a replica, and is otherwise run on `executor` from now on. The log of a
+  /// backup can lack commits of any time after its last one.
   HistoryService(Catalog& catalog, ReplicationStatus& replication, HistoryKeeper* keeper,
-                 Executor executor);
+                 Executor executor, bool is_backup);
 
   /// Returns the tables at `position`, after this server has replayed it. No entry belongs to a
   /// snapshot of `Catalog`, but the result defers collection like one. Errors:
@@ -69,6 +70,7 @@ class HistoryService {
   ReplicationStatus& replication_;
   HistoryKeeper* const keeper_;
   const Executor executor_;
+  const bool is_backup_;
   const absl::Time start_time_;
   /// The most recently used first.
   std::deque<CachedSnapshot> snapshots_;

@@ -127,7 +127,7 @@ class Server {
                         options_.store.store_url);
     }
     RETURN_IF_ERROR(join_cluster(identity));
-    create_services(identity.incarnation);
+    create_services(identity.incarnation, identity.is_backup);
     RETURN_IF_ERROR(retry_step(
         "read the log", [&] { return replication_->wait_until_caught_up(make_deadline(1s)); }));
     if (writer_ != nullptr) RETURN_IF_ERROR(complete_store_check());
@@ -385,7 +385,7 @@ class Server {
     return {};
   }
 
-  void create_services(IncarnationId incarnation) {
+  void create_services(IncarnationId incarnation, bool is_backup) {
     if (writer_ != nullptr) {
       transactions_.emplace(*catalog_, *cache_, *writer_, *replication_, lock_validator_, runtime_,
                             options_.spill_directory);
@@ -405,7 +405,7 @@ class Server {
                          .orphan_search_interval = std::max<Duration>(protocol.retention, 2s)});
     }
     history_.emplace(*catalog_, *replication_, history_keeper_ ? &*history_keeper_ : nullptr,
-                     history_loop_.get_executor());
+                     history_loop_.get_executor(), is_backup);
     activity_.emplace(transactions_ ? &transactions_->get_lock_table() : nullptr, [this] {
       const bool has_lease = replication_->get_role() == ServerRole::kPrimary;
       return has_lease ? std::optional(lock_validator_.get_unordered_lsn()) : std::nullopt;
