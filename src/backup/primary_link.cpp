@@ -23,7 +23,11 @@ bool PrimaryLink::has_primary() const {
          Clock::now() < heartbeat_time_ + AdmissionController::kGrantLifetime;
 }
 
-Task<Status> PrimaryLink::connect_to_holder() {
+void PrimaryLink::close_connection() {
+  if (channel_) std::exchange(channel_, nullptr)->close();
+}
+
+Task<Status> PrimaryLink::update_connection() {
   const Executor executor = co_await asio::this_coro::executor;
   if (!network_) {
     CO_ASSIGN_OR_RETURN(const DatabaseIdentity identity, co_await load_identity(source_, nullptr));
@@ -33,7 +37,9 @@ Task<Status> PrimaryLink::connect_to_holder() {
   CO_ASSIGN_OR_RETURN(const ObjectContent content,
                       co_await source_.read_object(std::string(kLeaseKey), options));
   CO_ASSIGN_OR_RETURN(const auto lease, decode_log_object<proto::Lease>(content.bytes));
-  if (lease.is_released()) co_return Status();
+  const bool may_follow = holder_check_.check_holder(lease, source_hashes_, Clock::now());
+  if (!may_follow) close_connection();
+  if (!may_follow || lease.is_released() || channel_) co_return Status();
   CO_ASSIGN_OR_RETURN(const NetworkAddress address, parse_network_address(lease.primary_address()));
   const auto on_message = [this](std::string_view bytes) {
     proto::StreamMessage message;
@@ -47,17 +53,17 @@ Task<Status> PrimaryLink::connect_to_holder() {
     if (channel_ == channel->lock()) channel_ = nullptr;
   };
   *channel = channel_ = network_->connect(address, PeerService::kLogStream, {on_message, on_close});
+  connection_time_ = Clock::now();
   co_return Status();
 }
 
 Task<> PrimaryLink::follow_lease_holder() {
-  for (TimePoint connection_time;; co_await sleep_for(kConnectionInterval)) {
-    if (channel_ && Clock::now() < std::max(connection_time, heartbeat_time_) + kSilenceTimeout)
-      continue;
-    if (channel_) std::exchange(channel_, nullptr)->close();
+  for (;; co_await sleep_for(kConnectionInterval)) {
+    if (Clock::now() >= std::max(connection_time_, heartbeat_time_) + kSilenceTimeout)
+      close_connection();
+    if (channel_ && holder_check_.has_same_location()) continue;
     // The backup's own reads report a failure of the store.
-    std::ignore = co_await connect_to_holder();
-    connection_time = Clock::now();
+    std::ignore = co_await update_connection();
     has_tried_connection_ = true;
   }
 }

@@ -2,6 +2,7 @@
 
 #include "backup/backup.h"
 #include "object_store/admission_control.h"
+#include "replication/holder_check.h"
 #include "rpc/peer_network.h"
 
 namespace fenceline {
@@ -15,9 +16,13 @@ class PrimaryLink {
   /// A backup that has made no progress for this time delays collection no longer.
   static constexpr Duration kMaxStalledHoldDuration = std::chrono::minutes(10);
 
-  PrimaryLink(ObjectReader& source, const Backup& backup, AdmissionController& admission,
-              double request_limit)
-      : source_(source), backup_(backup), admission_(admission), request_limit_(request_limit) {}
+  PrimaryLink(ObjectReader& source, StoreHashes source_hashes, const Backup& backup,
+              AdmissionController& admission, double request_limit)
+      : source_(source),
+        source_hashes_(source_hashes),
+        backup_(backup),
+        admission_(admission),
+        request_limit_(request_limit) {}
 
   /// Whether a primary's grant is in effect.
   bool has_primary() const;
@@ -30,14 +35,19 @@ class PrimaryLink {
   Task<> wait_for_delivery();
 
  private:
-  Task<Status> connect_to_holder();
+  /// Reads `lease`, and opens or closes the connection as `HolderCheck` decides.
+  Task<Status> update_connection();
+  void close_connection();
 
   ObjectReader& source_;
+  const StoreHashes source_hashes_;
+  HolderCheck holder_check_;
   const Backup& backup_;
   AdmissionController& admission_;
   const double request_limit_;
   std::optional<PeerNetwork> network_;
   std::shared_ptr<Channel> channel_;
+  TimePoint connection_time_;
   bool has_tried_connection_ = false;
   std::uint64_t heartbeat_count_ = 0;
   TimePoint heartbeat_time_;

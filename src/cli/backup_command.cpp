@@ -135,11 +135,13 @@ Status run_backup(BackupCommandOptions options) {
   AdmissionController admission(options.request_limit);
   ASSIGN_OR_RETURN(const auto source, create_s3_store(options.source, credentials, &admission));
   ASSIGN_OR_RETURN(const auto target, open_target(options, credentials));
+  ASSIGN_OR_RETURN(const StoreHashes source_hashes,
+                   compute_store_hashes(options.source.store_url, options.source.endpoint));
   const EventLoop loop("backup");
   EventLoopGroup transfer_loops("transfer", kTransferThreadCount);
   options.backup.get_executor = [&] { return transfer_loops.get_next_executor(); };
   Backup backup(*source, *target, options.backup);
-  PrimaryLink link(*source, backup, admission, options.request_limit);
+  PrimaryLink link(*source, source_hashes, backup, admission, options.request_limit);
   const Executor executor = loop.get_executor();
   spawn_task(executor, exit_on_signal(backup.get_status(), options.follows));
   spawn_task(executor, link.send_reports());

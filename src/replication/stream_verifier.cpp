@@ -5,33 +5,12 @@
 #include "common/checksum.h"
 
 namespace fenceline {
-namespace {
-
-/// Copying a bucket again changes its lease once.
-constexpr std::size_t kMinLeaseChangeCount = 2;
-
-bool is_same_renewal(const proto::Lease& lease, const proto::Lease& other) {
-  return lease.epoch() == other.epoch() && lease.renewal_count() == other.renewal_count();
-}
-
-}  // namespace
 
 bool StreamVerifier::check_holder(const proto::Lease& lease) {
   if (!first_lease_) first_lease_ = lease;
   has_lease_changed_ |= !is_same_renewal(*first_lease_, lease);
-  has_same_location_ = lease.store_location_hash() == options_.store_location_hash;
-  if (has_same_location_) return true;
-  const TimePoint now = effects_.get_time();
-  const std::optional<proto::Lease> previous = std::exchange(unverified_lease_, lease);
-  if (!previous || !is_same_renewal(*previous, lease)) {
-    lease_change_time_ = now;
-    if (previous) ++lease_change_count_;
-  } else if (now >= lease_change_time_ + std::chrono::milliseconds(lease.period_ms())) {
-    lease_change_count_ = 0;
-  }
-  // One bucket can have several endpoints.
-  return lease.store_path_hash() == options_.store_path_hash &&
-         lease_change_count_ >= kMinLeaseChangeCount;
+  return holder_check_.check_holder(lease, {options_.store_location_hash, options_.store_path_hash},
+                                    effects_.get_time());
 }
 
 bool StreamVerifier::may_take_over(const proto::Lease& lease) const {
@@ -49,8 +28,8 @@ bool StreamVerifier::may_take_over(const proto::Lease& lease) const {
 void StreamVerifier::add_durable_slot(const SharedBytes& bytes) {
   const LogState& state = log_.get_state();
   // The messages of the previous holder can still arrive.
-  if (has_same_location_ &&
-      (!unverified_lease_ || state.get_epoch() > Epoch{unverified_lease_->epoch()})) {
+  const std::optional<proto::Lease>& lease = holder_check_.get_unverified_lease();
+  if (has_same_location() && (!lease || state.get_epoch() > Epoch{lease->epoch()})) {
     return log_.add_durable_slot(bytes);
   }
   const auto slot = decode_log_object<proto::LogSlot>(bytes);

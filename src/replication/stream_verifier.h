@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "log/log_reader.h"
+#include "replication/holder_check.h"
 #include "replication/protocol_options.h"
 
 namespace fenceline {
@@ -16,11 +17,9 @@ class StreamVerifier {
   StreamVerifier(EffectQueue& queue, const ProtocolOptions& options, LogReader& log)
       : effects_(queue), options_(options), log_(log) {}
 
-  /// Returns whether to follow the holder of `lease`, which was just read from the store.
+  /// See `HolderCheck` for both.
   bool check_holder(const proto::Lease& lease);
-  /// Whether that holder has recorded this server's endpoint, bucket and prefix. Otherwise
-  /// `check_holder` must be repeated while the server follows it.
-  bool has_same_location() const { return has_same_location_; }
+  bool has_same_location() const { return holder_check_.has_same_location(); }
   /// Reports that this server has acquired the lease, so each later holder writes to its store.
   void record_own_lease() { has_lease_changed_ = true; }
   /// Whether a holder at another location writes to this server's store: the operator has declared
@@ -49,14 +48,9 @@ class StreamVerifier {
   const ProtocolOptions& options_;
   LogReader& log_;
   SharedBytes unconfirmed_slot_;
-  bool has_same_location_ = true;
+  HolderCheck holder_check_;
   std::optional<proto::Lease> first_lease_;
   bool has_lease_changed_ = false;
-  /// The last lease without this server's location, and when it was first read.
-  std::optional<proto::Lease> unverified_lease_;
-  TimePoint lease_change_time_;
-  /// How often that lease has changed since it last expired.
-  std::size_t lease_change_count_ = 0;
   /// Each contains the checksum of the one before, so a read of the last one verifies all.
   std::vector<SharedBytes> unverified_slots_;
   SlotIndex last_unverified_index_ = 0;

@@ -14,7 +14,6 @@
 #include "catalog/index_probe.h"
 #include "catalog/table_loader.h"
 #include "common/byte_order.h"
-#include "common/checksum.h"
 #include "common/concurrency.h"
 #include "common/cryptography.h"
 #include "common/memory_budget.h"
@@ -31,7 +30,7 @@
 #include "maintenance/stored_log.h"
 #include "maintenance/table_job_runner.h"
 #include "object_store/store_checks.h"
-#include "object_store/store_url.h"
+#include "replication/holder_check.h"
 #include "residency/filler.h"
 #include "residency/staged_loader.h"
 #include "server/cache_eraser.h"
@@ -301,13 +300,10 @@ class Server {
     ReplicationOptions options = options_.replication;
     options.protocol.writer_id = load_big_endian<std::uint64_t>(generate_random_bytes(8).data());
     options.protocol.is_store_accepted = false;
-    ASSIGN_OR_RETURN(const StoreLocation location, parse_store_url(options_.store.store_url));
-    options.protocol.store_location_hash =
-        compute_checksum(
-            fmt::format("{}/{}/{}", options_.store.endpoint, location.bucket, location.prefix))
-            .value;
-    options.protocol.store_path_hash =
-        compute_checksum(fmt::format("{}/{}", location.bucket, location.prefix)).value;
+    ASSIGN_OR_RETURN(const StoreHashes hashes,
+                     compute_store_hashes(options_.store.store_url, options_.store.endpoint));
+    options.protocol.store_location_hash = hashes.location_hash;
+    options.protocol.store_path_hash = hashes.path_hash;
     std::string& address = options.protocol.peer_address;
     if (address.empty()) address = format_as(NetworkAddress{options_.peer_address.host, port});
     if (options.name.empty()) options.name = address;
