@@ -142,15 +142,23 @@ bool ends_with_fence(const LogState& state) {
 }
 
 /// Identifies what remains of the database, so that the acceptance of one loss covers no other.
-std::string format_loss_id(const RecoveryPoint& point) {
+std::string format_loss_id(const RecoveryPoint& point, std::size_t problem_count) {
   const VerificationReport& losses = point.losses;
   if (losses.reported_objects.empty()) return fmt::format("{}", point.state.lsn);
   std::string description =
-      fmt::format("{} {}", losses.problems.size(), losses.intact_history_lsn.value_or(Lsn()));
+      fmt::format("{} {}", problem_count, losses.intact_history_lsn.value_or(Lsn()));
   for (const ObjectId& object : losses.reported_objects) description += format_object_key(object);
   for (const TableId table : losses.damaged_tables)
     description += fmt::format(" {} {}", table.value, losses.lost_tables.contains(table));
   return fmt::format("{}:{:016x}", point.state.lsn, compute_checksum(description).value);
+}
+
+/// `later_points` are newest first. An earlier point gives up the rest of the log in any case, so
+/// its ID ignores the problems of the log, which the fence of a failed run adds to.
+std::string format_point_id(const RecoveryPoint& point,
+                            const std::vector<RecoveryPoint>& later_points) {
+  if (later_points.empty()) return format_loss_id(point, point.losses.problems.size());
+  return format_loss_id(point, 0) + "/" + format_loss_id(later_points.front(), 0);
 }
 
 class RecoverySearch {
@@ -224,6 +232,21 @@ class RecoverySearch {
                          *log.problem);
   }
 
+  bool has_only_accepted_losses(const RecoveryPoint& point) const {
+    const VerificationReport& losses = point.losses;
+    const auto& identity = objects_.identity.message;
+    const auto& pointer = objects_.pointer.message;
+    const std::uint64_t incarnation = point.state.incarnation.value;
+    // A run that failed after its swap of `checkpoint` has not replaced a lost `lease`. No server
+    // can have continued its log, because it has not replaced `identity` either.
+    const bool awaits_lease = !objects_.lease.message && pointer &&
+                              pointer->incarnation() == incarnation && identity &&
+                              identity->incarnation() != incarnation;
+    return (!problem_ || awaits_lease) && losses.epochs_without_fence.empty() &&
+           losses.lost_tables.empty() &&
+           std::ranges::includes(*point.state.history.lost_objects, losses.reported_objects);
+  }
+
   Task<Status> add_point(LogState state) {
     AuditedLog log{.state = state, .problem = problem_, .start_time = start_time_};
     if (objects_.lease.message) log.lease.bytes = encode_log_object(*objects_.lease.message);
@@ -235,7 +258,8 @@ class RecoverySearch {
       return point.state.tables.at(table).name == kSystemTableName;
     };
     if (std::ranges::none_of(point.losses.damaged_tables, is_system_table))
-      point.id = format_loss_id(point) + (points_.empty() ? "" : "/" + format_loss_id(points_[0]));
+      point.id = format_point_id(point, points_);
+    point.is_accepted = has_only_accepted_losses(point);
     points_.push_back(std::move(point));
     co_return Status();
   }
@@ -312,6 +336,17 @@ Task<Result<RecoveryPoints>> find_recovery_points(ObjectReader& reader, ObjectWr
                                                   TimePoint start_time) {
   RecoverySearch search(reader, lister, std::move(objects), options, start_time);
   co_return co_await search.find_points();
+}
+
+const RecoveryPoint* find_selected_point(const std::vector<RecoveryPoint>& points,
+                                         std::string_view accepted_loss) {
+  if (accepted_loss.empty()) return nullptr;
+  // The run that has accepted the losses has also changed the ID, apart from its LSN.
+  const RecoveryPoint& newest = points.front();
+  const std::string_view lsn = accepted_loss.substr(0, accepted_loss.find_first_of(":/"));
+  if (newest.is_accepted && lsn == fmt::format("{}", newest.state.lsn)) return &newest;
+  const auto point = std::ranges::find(points, accepted_loss, &RecoveryPoint::id);
+  return point == points.end() ? nullptr : &*point;
 }
 
 std::string format_table_name(const LogState& state, TableId table) {

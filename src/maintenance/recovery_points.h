@@ -42,6 +42,8 @@ struct RecoveryPoint {
   bool is_only_uncertain = false;
   /// Whether it gives up readable slots.
   bool precedes_slots = false;
+  /// Whether it loses nothing beyond what an earlier `reincarnate` has recorded as given up.
+  bool is_accepted = false;
 };
 
 struct RecoveryPoints {
@@ -56,6 +58,11 @@ struct RecoveryPoints {
 Task<Result<RecoveryPoints>> find_recovery_points(ObjectReader& reader, ObjectWriter& lister,
                                                   MutableObjects objects, RecoveryOptions options,
                                                   TimePoint start_time);
+
+/// Returns the element of `points` that the value `accepted_loss` of `--accept-loss-at-lsn`
+/// selects, or null.
+const RecoveryPoint* find_selected_point(const std::vector<RecoveryPoint>& points,
+                                         std::string_view accepted_loss);
 
 /// Returns a line for each point that can be selected, oldest first.
 std::vector<std::string> format_recovery_points(const std::vector<RecoveryPoint>& points);

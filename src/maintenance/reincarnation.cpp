@@ -25,8 +25,7 @@ Result<RecoveryPoint> select_point(const std::vector<RecoveryPoint>& points,
                                    const std::string& accepted_loss) {
   const std::vector<std::string>& problems = points.front().losses.problems;
   if (problems.empty()) return points.front();
-  const auto accepted = std::ranges::find(points, accepted_loss, &RecoveryPoint::id);
-  if (!accepted_loss.empty() && accepted != points.end()) return *accepted;
+  if (const RecoveryPoint* point = find_selected_point(points, accepted_loss)) return *point;
   for (const std::string& problem : problems | std::views::drop(1))
     spdlog::warn("damaged: {}", problem);
   const std::vector<std::string> lines = format_recovery_points(points);
