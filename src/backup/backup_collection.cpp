@@ -58,7 +58,7 @@ Task<Status> delete_garbage(ObjectStore& target, std::vector<Garbage> garbage) {
 }
 
 Task<Status> sweep_backup(ObjectReader& source, ObjectStore& target, const LogState& state) {
-  ObjectMarks marks(make_store_loader(target));
+  ObjectMarks marks(make_retrying_loader(target));
   marks.accept_losses(state.history);
   const RootVisitor mark_roots = [&](const std::vector<ObjectReference>& roots) {
     std::vector<TableObject> objects;
@@ -75,7 +75,7 @@ Task<Status> sweep_backup(ObjectReader& source, ObjectStore& target, const LogSt
   for (const ObjectReference& root : unreferenced_trees) {
     if (root.id.kind != ObjectKind::kTableVersion) unused_trees.push_back({root, true});
   }
-  ObjectMarks unused_objects(make_store_loader(target));
+  ObjectMarks unused_objects(make_retrying_loader(target));
   CO_RETURN_IF_ERROR(co_await unused_objects.select_garbage(std::move(unused_trees)));
   BulkReader bulk_reader(target, target, {});
   CO_ASSIGN_OR_RETURN(ObjectTable listing, co_await bulk_reader.list_objects());

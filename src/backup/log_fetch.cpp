@@ -1,7 +1,5 @@
 #include "backup/log_fetch.h"
 
-#include "common/byte_order.h"
-#include "common/checksum.h"
 #include "common/concurrency.h"
 #include "object_store/transfer_time.h"
 
@@ -63,23 +61,14 @@ RequestOptions make_backup_request_options(std::uint64_t size) {
   return {RequestClass::kCollection, make_transfer_deadline(std::chrono::seconds(20), size)};
 }
 
-bool has_valid_checksum(std::string_view envelope) {
-  if (envelope.size() < sizeof(std::uint64_t)) return false;
-  const std::string_view content = envelope.substr(0, envelope.size() - sizeof(std::uint64_t));
-  return compute_checksum(content).value ==
-         load_big_endian<std::uint64_t>(&envelope[content.size()]);
-}
-
 Task<Result<ObjectContent>> read_if_present(ObjectReader& reader, std::string key) {
   const std::uint64_t max_size = key.starts_with(kSnapshotPrefix) ? kMaxSnapshotSize : 0;
-  for (int attempt_count = 1;; ++attempt_count) {
-    auto content = co_await reader.read_object(key, make_backup_request_options(max_size));
-    if (!content && content.error().code == ErrorCode::kNotFound) co_return ObjectContent();
-    if (!content || has_valid_checksum(content->bytes.get_view()) ||
-        attempt_count == kMaxBackupAttemptCount) {
-      co_return content;
-    }
-  }
+  const auto start_read = [&] {
+    return reader.read_object(key, make_backup_request_options(max_size));
+  };
+  auto content = co_await retry_until_intact(start_read);
+  if (!content && content.error().code == ErrorCode::kNotFound) co_return ObjectContent();
+  co_return content;
 }
 
 Task<Result<FetchedLog>> fetch_log(ObjectReader& reader, proto::Lease lease, const LogState* base,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/log_state.h"
+#include "maintenance/repeated_reads.h"
 #include "object_store/object_store.h"
 
 /// Reads the final part of a log by exact key, several slots at once.
@@ -19,8 +20,6 @@ inline constexpr int kMaxBackupAttemptCount = 4;
 
 /// For a request of the backup that transfers `size` bytes.
 RequestOptions make_backup_request_options(std::uint64_t size = 0);
-
-bool has_valid_checksum(std::string_view envelope);
 
 /// Reads an object of the log, again if it is damaged. An absent one gives an empty entity tag.
 Task<Result<ObjectContent>> read_if_present(ObjectReader& reader, std::string key);

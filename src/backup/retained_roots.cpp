@@ -1,6 +1,6 @@
 #include "backup/retained_roots.h"
 
-#include "history/history_reader.h"
+#include "maintenance/repeated_reads.h"
 #include "maintenance/stored_log.h"
 
 namespace fenceline {
@@ -15,7 +15,7 @@ Task<Result<std::vector<ObjectReference>>> visit_retained_roots(ObjectReader& re
                                                                 const LogState* base,
                                                                 RootVisitor visit_roots) {
   const HistoryReader history(
-      make_store_loader(reader),
+      make_retrying_loader(reader),
       std::make_shared<CatalogSnapshot>(CatalogSnapshot().apply_changes(state.lsn, {})),
       std::make_shared<HistoryState>(state.history));
   const Lsn base_lsn = std::max(base != nullptr ? base->lsn : Lsn(), state.history.released_lsn);

@@ -6,7 +6,7 @@
 #include "backup/retained_roots.h"
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
-#include "history/history_reader.h"
+#include "maintenance/repeated_reads.h"
 
 namespace fenceline {
 namespace {
@@ -29,8 +29,10 @@ struct ReferenceSearch {
 
   Task<Status> visit_children(ObjectReference object) {
     if (candidates.empty()) co_return Status();
-    auto children =
-        co_await read_child_objects(reader, object, make_backup_request_options(object.size));
+    const auto start_read = [&] {
+      return read_child_objects(reader, object, make_backup_request_options(object.size));
+    };
+    auto children = co_await retry_after_corruption(start_read);
     if (!children && is_object_damage(children.error())) co_return Status();
     CO_RETURN_IF_ERROR(children);
     co_return co_await visit_objects(*std::move(children));

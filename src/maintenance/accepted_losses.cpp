@@ -5,7 +5,7 @@
 
 #include "catalog/table_version.h"
 #include "common/concurrency.h"
-#include "history/history_reader.h"
+#include "maintenance/repeated_reads.h"
 
 namespace fenceline {
 namespace {
@@ -19,7 +19,7 @@ Task<Result<std::vector<ObjectReference>>> list_last_versions(ObjectReader& read
   for (const TableEntry& entry : state.tables | std::views::values)
     versions.push_back(entry.version);
   const HistoryReader history(
-      make_store_loader(reader),
+      make_retrying_loader(reader),
       std::make_shared<CatalogSnapshot>(CatalogSnapshot().apply_changes(state.lsn, {})),
       std::make_shared<HistoryState>(state.history));
   CommitScan scan;
@@ -37,9 +37,8 @@ Task<Result<std::vector<ObjectReference>>> list_last_versions(ObjectReader& read
 
 Task<Status> add_counter_id(ObjectReader& reader, ObjectReference version,
                             std::set<std::string>& counter_ids) {
-  const ObjectLoader load_object = make_store_loader(reader);
-  const auto start_load = [&] { return load_object(version); };
-  const Result<SharedBytes> bytes = co_await retry_after_corruption(start_load);
+  const ObjectLoader load_object = make_retrying_loader(reader);
+  const Result<SharedBytes> bytes = co_await load_object(version);
   if (!bytes && is_object_damage(bytes.error())) co_return Status();
   CO_RETURN_IF_ERROR(bytes);
   CO_ASSIGN_OR_RETURN(const StoredTableVersion stored, decode_table_version(bytes->get_view()));

@@ -11,6 +11,7 @@
 #include "log/history_format.pb.h"
 #include "log/incarnation.h"
 #include "maintenance/accepted_losses.h"
+#include "maintenance/repeated_reads.h"
 #include "replication/commit_clock.h"
 
 namespace fenceline {
@@ -93,7 +94,8 @@ class Reincarnation {
     bool fences_next_slot = point.is_log_complete;
     if (!old_lease.message && !point.precedes_slots) {
       const std::string next_key = format_slot_key(point.state.next_slot);
-      CO_ASSIGN_OR_RETURN(const ObjectContent next_slot, co_await read_if_present(next_key));
+      const auto start_read = [&] { return read_if_present(next_key); };
+      CO_ASSIGN_OR_RETURN(const ObjectContent next_slot, co_await retry_until_intact(start_read));
       const auto slot = decode_log_object<proto::LogSlot>(next_slot.bytes);
       // If a primary has continued the log since the audit, the write of the fence fails.
       fences_next_slot = next_slot.entity_tag.empty() || (slot && point.state.is_next_slot(*slot));

@@ -6,6 +6,7 @@
 
 #include "log/database_identity.h"
 #include "log/log_audit.h"
+#include "maintenance/repeated_reads.h"
 #include "replication/effect_executor.h"
 
 namespace fenceline {
@@ -18,6 +19,16 @@ struct IgnoringObserver final : LogObserver {
   void handle_slot(const LogState&, std::span<const Commit>) override {}
   void handle_reset(const LogState&) override {}
 };
+
+Task<EffectResult> perform_audit_effect(const Effect& effect, ObjectReader& reader,
+                                        ObjectWriter* lister) {
+  const auto start_effect = [&effect, &reader, lister] {
+    return perform_effect(effect, reader, lister, kRequestTimeout);
+  };
+  const auto* read = std::get_if<ReadEffect>(&effect);
+  const bool reads_log_object = read != nullptr && !read->is_probe && !parse_object_key(read->key);
+  return reads_log_object ? retry_until_intact(start_effect) : start_effect();
+}
 
 Task<Result<AuditedLog>> run_audit(ObjectReader& reader, ObjectWriter* lister,
                                    IncarnationId incarnation) {
@@ -35,7 +46,7 @@ Task<Result<AuditedLog>> run_audit(ObjectReader& reader, ObjectWriter* lister,
   const std::optional<std::string>& problem = queue.get_stop_reason();
   while (!status && !problem) {
     for (const auto& [id, effect] : queue.take_effects()) {
-      const EffectResult result = co_await perform_effect(effect, reader, lister, kRequestTimeout);
+      const EffectResult result = co_await perform_audit_effect(effect, reader, lister);
       // The store's client has already retried the request until its deadline.
       if (!result && !is_absent(result)) co_return std::unexpected(result.error());
       const auto* read = std::get_if<ReadEffect>(&effect);
@@ -90,8 +101,10 @@ Task<Result<proto::LogEnd>> find_last_log_end(ObjectReader& reader, ObjectWriter
   for (const ListedObject& listed : listing | std::views::reverse) {
     const proto::LogEnd log_end = parse_log_end_key(listed.key).value_or(last);
     if (log_end.next_slot() <= last.next_slot() && log_end.epoch() <= last.epoch()) continue;
-    const RequestOptions options{RequestClass::kLog, make_deadline(kRequestTimeout)};
-    const auto content = co_await reader.read_object(listed.key, options);
+    const auto start_read = [&] {
+      return reader.read_object(listed.key, {RequestClass::kLog, make_deadline(kRequestTimeout)});
+    };
+    const auto content = co_await retry_until_intact(start_read);
     if (!content && content.error().code == ErrorCode::kNotFound) continue;
     CO_RETURN_IF_ERROR(content);
     if (is_foreign_log_end(content->bytes, incarnation)) continue;

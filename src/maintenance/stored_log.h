@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/log_state.h"
+#include "maintenance/repeated_reads.h"
 #include "object_store/object_store.h"
 #include "replication/protocol_options.h"
 
@@ -25,19 +26,6 @@ bool has_transactions(const EpochState& epoch);
 
 /// Whether `error` says nothing about the object that was read.
 bool is_store_failure(const Error& error);
-
-/// Repeats `start_task` after kCorruptData, which one response that was damaged in transit causes.
-template <typename StartTask>
-auto retry_after_corruption(StartTask start_task) -> decltype(start_task()) {
-  constexpr int kMaxAttemptCount = 4;
-  for (int attempt_count = 1;; ++attempt_count) {
-    auto result = co_await start_task();
-    if (result || result.error().code != ErrorCode::kCorruptData ||
-        attempt_count == kMaxAttemptCount) {
-      co_return result;
-    }
-  }
-}
 
 /// Returns the incarnation that `identity` names.
 Task<Result<IncarnationId>> read_incarnation(ObjectReader& reader);

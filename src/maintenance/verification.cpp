@@ -9,6 +9,7 @@
 #include "common/concurrency.h"
 #include "history/history_inventory.h"
 #include "maintenance/object_walk.h"
+#include "maintenance/repeated_reads.h"
 #include "maintenance/verification_state.h"
 #include "object_store/store_checks.h"
 
@@ -62,12 +63,8 @@ class Verifier {
 
   /// Follows `verify_tables`. An object counts for the newest version that references it.
   Task<Status> verify_history() {
-    const ObjectLoader load_object = make_store_loader(reader_.get_reader());
-    const auto load_with_retries = [&](ObjectReference object) {
-      return retry_after_corruption(std::bind_front(load_object, object));
-    };
     const HistoryReader history(
-        load_with_retries,
+        make_retrying_loader(reader_.get_reader()),
         std::make_shared<CatalogSnapshot>(CatalogSnapshot().apply_changes(state_.lsn, {})),
         std::make_shared<HistoryState>(state_.history));
     CO_ASSIGN_OR_RETURN(HistoryInventory inventory, co_await list_history_objects(history));

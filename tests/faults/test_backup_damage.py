@@ -58,6 +58,23 @@ def test_each_lost_slot_is_reported(start_cluster):
     assert backup.list_keys("ends/") == []
 
 
+@pytest.mark.parametrize("command", ["verify", "reincarnate"])
+def test_damaged_transfer_of_each_slot_is_repeated(start_cluster, command):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    run_passes(cluster, backup)
+    with cluster.connect() as writer:
+        for _ in range(10):
+            lsn = commit_script(writer, "INSERT INTO notes VALUES (1)")
+    parse_report(backup.run_backup())
+    faults = [
+        cluster.store.add_fault("corrupt_body", method="GET", key=f"backup/{key}", count=2)
+        for key in backup.list_keys("log/")
+    ]
+    assert parse_report(backup.run_offline_command(command))["lsn"] == lsn
+    assert sum(cluster.store.get_fault(fault)["matched"] > 2 for fault in faults) >= 20
+
+
 def test_copy_of_a_backup_with_a_lost_slot_is_refused(start_cluster):
     cluster = start_cluster(replicas=0)
     backup = Backup(cluster)
