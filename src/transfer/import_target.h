@@ -51,9 +51,11 @@ struct RowHistory {
 /// The last commit in `fenceline.history` that removed a partition with the name of a target. The
 /// next partition of that name has the same OID and identity.
 struct PartitionRemoval {
-  /// Returns nothing if there is none, or if `target` is no partition.
+  /// Returns nothing if there is none, or if `target` is no partition. `ledger_name` is quoted.
+  /// Its entries give the former names of the parent.
   static Result<std::optional<PartitionRemoval>> fetch(SqlClient& client,
-                                                       const ImportTarget& target);
+                                                       const ImportTarget& target,
+                                                       const std::string& ledger_name);
 
   std::string lsn;
   /// The text of a timestamptz.

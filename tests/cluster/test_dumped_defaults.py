@@ -173,6 +173,8 @@ def test_restore_keeps_the_check_of_single_partitions(cluster, postgres):
         "INSERT INTO invoices_2 VALUES (-1, 3)",
         "ALTER TABLE invoices ATTACH PARTITION invoices_2 FOR VALUES IN (2, 5)",
         "INSERT INTO invoices VALUES (-1, 5)",
+        "ALTER TABLE invoices DETACH PARTITION invoices_3",
+        "INSERT INTO invoices_3 VALUES (-1, 2)",
     ]
     run_in_both(cluster, postgres, [*CHECKED_INSERTIONS, *detachment, *CHECKED_INSERTIONS])
 

@@ -89,18 +89,24 @@ Task<Status> add_bounded_checks(Environment& environment, TableEditor& parent, s
 Task<Result<std::vector<CheckDefinition>>> list_detached_checks(Environment& environment,
                                                                 const TableEditor& parent,
                                                                 std::size_t index) {
-  std::vector<CheckDefinition> checks = parent.get_definition().checks;
-  if (parent.get_partitions().get_view(index).is_default()) co_return checks;
-  for (CheckDefinition& check : checks) {
-    const std::string branches = find_branches(parent.get_definition(), check.name);
-    if (!check.is_validated || !branches.ends_with(')')) continue;
+  const TableDefinition& table = parent.get_definition();
+  const std::string first_words =
+      format_check(table, {"", "WHEN $1 IS NOT NULL", {table.partition_column}});
+  std::vector<CheckDefinition> checks;
+  for (const CheckDefinition& check : table.checks) {
+    const std::string branches = find_branches(table, check.name);
+    if (!check.is_validated || !branches.starts_with(first_words) || !branches.ends_with(')')) {
+      checks.push_back(check);
+      continue;
+    }
+    if (parent.get_partitions().get_view(index).is_default()) continue;
     CO_ASSIGN_OR_RETURN(const std::string branch,
                         co_await format_branch(environment, parent, index));
     if (!branches.contains(branch)) continue;
     // Without the parentheses of `format_suffix`.
     const std::size_t offset = branches.find(kSeparator) + kSeparator.size() + 1;
     const std::string condition = branches.substr(offset, branches.size() - offset - 1);
-    CO_ASSIGN_OR_RETURN(check,
+    CO_ASSIGN_OR_RETURN(checks.emplace_back(),
                         co_await define_named_check(environment, parent, check.name, condition));
   }
   co_return checks;

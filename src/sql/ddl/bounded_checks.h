@@ -15,7 +15,8 @@ namespace fenceline::ddl {
 Task<Status> add_bounded_checks(Environment& environment, TableEditor& parent, std::size_t index,
                                 const TableDefinition& table, std::vector<CheckDefinition>& checks);
 
-/// Returns the constraints of the partition `index` as a table, whose own ones lose their bounds.
+/// Returns the constraints of the partition `index` as a table. Of the bounded ones it has only
+/// its own, without their bounds.
 Task<Result<std::vector<CheckDefinition>>> list_detached_checks(Environment& environment,
                                                                 const TableEditor& parent,
                                                                 std::size_t index);

@@ -368,3 +368,12 @@ def test_one_statement_confirms_the_entries_of_a_reattached_partition(database, 
     run_printed_statement(source, key="month=2", table="target_2")
     for table in ("target_2", "target"):
         assert "imported 0 rows" in source.run_import(key="month=2", table=table)
+
+
+@pytest.mark.usefixtures("partition_tables")
+def test_refuses_the_entries_of_a_dropped_partition_after_a_rename(database, source):
+    source.run_import(key="month=2", table="target_2")
+    database.execute("DROP TABLE target_2")
+    database.execute(f"{RECREATION}; INSERT INTO target VALUES (3, 3)")
+    database.execute("ALTER TABLE target RENAME TO source")
+    assert "former partition" in source.run_import(key="month=2", table="target_2", exit_status=1)
