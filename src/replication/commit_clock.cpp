@@ -43,7 +43,9 @@ bool CommitClock::has_wall_clock_stepped(const Reading& reading) const {
 void CommitClock::compare_with_store() {
   const absl::Time wall_time = effects_.get_wall_time();
   if (effects_.get_store_time() && agrees_with(*effects_.get_store_time(), wall_time))
-    last_reading_ = {wall_time, effects_.get_time(), wall_time};
+    last_agreement_ = {wall_time, effects_.get_time(), wall_time};
+  // The commits no longer follow the readings of this server's earlier term.
+  last_reading_ = last_agreement_;
 }
 
 void CommitClock::continue_from(const proto::Lease& lease) {

@@ -52,6 +52,8 @@ class CommitClock {
   TimePoint earliest_trust_;
   /// Of `read_time`, from the first reading of the store's clock on.
   std::optional<Reading> last_reading_;
+  /// Of `compare_with_store`.
+  std::optional<Reading> last_agreement_;
   TimePoint earliest_correction_;
   absl::Time served_time_;
   /// The lowest reading since the clock fell behind `served_time_`.

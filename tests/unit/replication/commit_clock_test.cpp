@@ -155,6 +155,17 @@ TEST_F(Clocks, a_store_that_jumps_at_the_takeover_does_not_overrule_a_standby) {
   }
 }
 
+TEST_F(Clocks, a_former_holder_with_a_wrong_clock_is_overruled_in_its_next_term) {
+  wall_offset_ = Seconds(10);
+  EXPECT_EQ(measure_error(), Seconds(10));
+  advance_time(Seconds(20));
+  clock_.compare_with_store();
+  proto::Lease lease;
+  lease.set_is_store_clock_trusted(true);
+  clock_.continue_from(lease);
+  EXPECT_EQ(measure_error(), Seconds(0));
+}
+
 TEST_F(Clocks, a_clock_that_was_far_ahead_postdates_no_commit) {
   wall_offset_ = absl::Hours(2);
   advance_time();
