@@ -7,6 +7,6 @@
 
 **Cause.** `DROP TABLE` and `CREATE TABLE` of a partition are commands of its parent, whose new row listed them.
 
-**Fix.** If a commit has rows for partitions, those two commands appear only as their `DROP PARTITION` and `ADD PARTITION`.
+**Fix.** If a commit has rows for partitions, the table's own row omits those two commands, which appear as `DROP PARTITION` and `ADD PARTITION`.
 
 **Cost.** None.

@@ -89,7 +89,7 @@ bool needs_table_row(const OpenTable& table, const std::vector<PartitionChange>&
                      const std::string& table_commands) {
   // After a rename, no other row tells that the name now means a table with other rows.
   if (changes.empty() || table.base->entry.name != table.current->entry.name) return true;
-  if (table_commands.empty() ||
+  if (omit_partition_commands(table_commands).empty() ||
       std::ranges::contains(changes, table_commands, &PartitionChange::commands))
     return false;
   return table_commands.contains("RESTORE TABLE") ||
@@ -224,9 +224,7 @@ std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
     }
     if (const auto& names = scope_.at(id))
       std::erase_if(changes, [&](const auto& change) { return !names->contains(change.name); });
-    const std::string table_commands = changes.empty()
-                                           ? format_commands(id, {})
-                                           : omit_partition_commands(format_commands(id, {}));
+    const std::string table_commands = format_commands(id, {});
     for (PartitionChange& change : changes) {
       change.commands = change.rows_after ? format_commands(id, std::string(change.name))
                                           : std::string(kPartitionDrop);
@@ -235,8 +233,10 @@ std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
     }
     if (needs_table_row(table, changes, table_commands)) {
       std::string commands = table.current ? format_commands(id, "") : "DROP TABLE";
-      changes.push_back({"", count_rows(table.base), count_rows(table.current),
-                         commands.empty() ? table_commands : std::move(commands)});
+      if (commands.empty())
+        commands = changes.empty() ? table_commands : omit_partition_commands(table_commands);
+      changes.push_back(
+          {"", count_rows(table.base), count_rows(table.current), std::move(commands)});
     }
     const QualifiedName& name = (table.current ? table.current : table.base)->entry.name;
     for (const PartitionChange& change : changes) {

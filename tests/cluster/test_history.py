@@ -210,6 +210,11 @@ def test_the_view_names_each_change_and_its_author(connect):
             "ALTER TABLE lines DROP note; DROP TABLE rest",
             [("DROP PARTITION", "rest"), ("ALTER TABLE", None)],
         ),
+        (
+            "CREATE TABLE rest PARTITION OF lines DEFAULT; INSERT INTO lines VALUES (9, 0);"
+            "COMMIT; DROP TABLE rest; CREATE TABLE rest PARTITION OF lines DEFAULT",
+            [("CREATE TABLE, DROP TABLE", "rest")],
+        ),
     ],
 )
 def test_partition_rows_hide_no_change_of_the_table(connect, script, expected):
