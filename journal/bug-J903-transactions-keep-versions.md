@@ -10,6 +10,6 @@ the charge, so savepoints and overlays count for as long as they keep a version.
 
 **Rejected.** Charging only what the cache has evicted: an eviction cannot fail, so the whole cache could move outside the budget.
 
-**Cost.** Two passes over a table's pages under one mutex when a transaction opens it or reads a newer version. A transaction whose tables exceed its user's share of the budget fails with 53200; see [Z201](bug-Z201-large-drop-exceeds-budget.md).
+**Cost.** Two passes over a table's pages under one mutex when a transaction opens it or reads a newer version. A table of 2,000 partitions counts 0.5 MB, so one transaction on 600 of them needs a budget of 400 MiB. A transaction whose tables exceed its user's share of the budget fails with 53200; see [Z201](bug-Z201-large-drop-exceeds-budget.md).
 
 **Test.** `tests/cluster/test_version_memory.py`, `tests/faults/test_resident_size.py::test_versions_of_many_open_transactions_stay_within_the_documented_size`

@@ -14,11 +14,11 @@ pytestmark = pytest.mark.uninstrumented("creates 64 MiB of bounds")
 
 TABLE_COUNT = 16
 VERSION_SIZE = 4_000_000
-# Holds over 32 MB until it is cancelled.
+# Holds over 32 MB from its advisory lock on, until it is cancelled.
 LARGE_QUERY = """WITH r AS MATERIALIZED (
         SELECT g, lpad(g::text, 1000) AS text FROM generate_series(1, 32000) g)
-    SELECT count(CASE WHEN g = 1 THEN pg_sleep(600)::text END) FROM r
-    WHERE length(text) > (SELECT min(length(text)) - 1 FROM r)"""
+    SELECT count(CASE WHEN g = 1 THEN pg_sleep(600 * pg_try_advisory_lock(g)::int)::text END)
+    FROM r WHERE length(text) > (SELECT min(length(text)) - 1 FROM r)"""
 
 
 @pytest.fixture(scope="module")
@@ -98,7 +98,9 @@ def test_savepoints_count_the_versions_that_they_keep(cluster, begin_transaction
 def test_transaction_waits_for_the_memory_of_a_running_statement(cluster, begin_transaction):
     reader, writer = begin_transaction(), begin_transaction()
     reader.pgconn.send_query(LARGE_QUERY.encode())
-    wait_until(lambda: read_metric(cluster, "bytes") > 32_000_000)
+    # While the query still grows, it would be the one that is refused.
+    with cluster.connect() as monitor:
+        wait_until(lambda: monitor.execute("SELECT 1 FROM pg_locks WHERE objid = 1").fetchone())
     sql = "; ".join(f"INSERT INTO t{index} VALUES ('b')" for index in range(2, 10))
     with ThreadPoolExecutor() as executor:
         insertion = executor.submit(writer.execute, sql)
