@@ -8,7 +8,7 @@ ambiguous.
 **Fix.** A standby compares its clock with the store at each read of `lease`. If they agreed within 10 minutes, and its clock has not stepped since, it is
 the store that has moved.
 
-**Cost.** None. A candidate that has seen only the wrong dates follows them unless they precede the served time of `lease`. Later dates look like a downtime
-and a slow clock, which is H805.
+**Cost.** None. A candidate that has seen only the wrong dates still follows them, since it cannot tell that from H805.
+Ignoring dates that precede the served time of `lease` caused [Y705](bug-Y705-fast-candidate-overrules-store.md).
 
 **Test.** `tests/unit/replication/commit_clock_test.cpp::a_store_that_jumps_at_the_takeover_does_not_overrule_a_standby`.

@@ -97,11 +97,6 @@ absl::Time CommitClock::select_time() {
     if (!store_time || agrees_with(*store_time, continued_time)) return continued_time;
   }
   if (!store_time) return wall_time;
-  // No downtime explains a store that is behind a time with which it has agreed.
-  if (store_time->latest + kTolerance < served_time_ && served_time_ <= wall_time + kTolerance) {
-    distrust_store();
-    return wall_time;
-  }
   const absl::Time middle = store_time->earliest + (store_time->latest - store_time->earliest) / 2;
   return agrees_with(*store_time, served_time_) ? std::max(middle, served_time_) : middle;
 }

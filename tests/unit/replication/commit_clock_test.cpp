@@ -127,16 +127,16 @@ TEST_F(Clocks, a_step_back_is_recorded_once_from_its_lowest_reading) {
   EXPECT_FALSE(clock_.find_ambiguous_range(state));
 }
 
-TEST_F(Clocks, a_store_that_is_behind_the_lease_does_not_overrule_a_new_candidate) {
-  EXPECT_EQ(measure_error(), Seconds(0));
-  proto::Lease lease;
-  clock_.record_in(lease);
-  store_offset_ = Seconds(-600);
+TEST_F(Clocks, the_served_time_of_a_fast_clock_does_not_confirm_that_clock) {
+  wall_offset_ = Seconds(15);
   advance_time();
-  CommitClock candidate(effects_);
-  candidate.compare_with_store();
-  candidate.continue_from(lease);
-  EXPECT_EQ(candidate.read_time(), true_time_);
+  proto::Lease lease;
+  lease.set_is_released(true);
+  lease.set_is_store_clock_trusted(true);
+  lease.set_served_time(absl::ToUnixMicros(true_time_ + Seconds(10)));
+  clock_.compare_with_store();
+  clock_.continue_from(lease);
+  EXPECT_EQ(measure_error(), Seconds(0));
 }
 
 TEST_F(Clocks, a_store_that_jumps_at_the_takeover_does_not_overrule_a_standby) {
