@@ -9,7 +9,7 @@
 
 **Cause.** Only an empty table accepts such a column, so it has no initial value. The rule of [F504](bug-F504-restore-gives-backfilled-column-null.md) took that for NULL.
 
-**Fix.** The column gets the table's ID as its `rewrite_id`, so the same rule refuses the restore with 42804. A random ID would also have refused the
+**Fix.** The column gets a reserved `rewrite_id`, so the same rule refuses the restore with 42804. A random ID would also have refused the
 partitions of a recreated table, which have that column.
 
 **Cost.** None.

@@ -8,6 +8,10 @@
 
 namespace fenceline {
 
+/// The `rewrite_id` of a column that is not rewritten, but has no value for the rows of former
+/// versions.
+inline constexpr std::uint64_t kWithoutInitialValue = ~std::uint64_t{0};
+
 inline constexpr std::size_t kMaxColumnCount = 1600;
 inline constexpr std::size_t kMaxPartitionCount = 100'000;
 

@@ -32,7 +32,6 @@ TableDefinition project_definition(const TableVersion& past, const TableDefiniti
       if (column.id < past.definition->next_column_id) return *past.definition;
       column.is_nullable |= is_null(column.initial_value);
       column.generation_expression.clear();
-      if (is_null(column.initial_value)) column.domain = nullptr;
     } else {
       column.is_nullable |= past_column->is_nullable;
       column.name = past_column->name;
@@ -66,10 +65,14 @@ TableDefinition project_definition(const TableVersion& past, const TableDefiniti
   return projected;
 }
 
+bool is_rewritten(const ColumnDefinition& column) {
+  return column.rewrite_id != 0 && column.rewrite_id != kWithoutInitialValue;
+}
+
 /// Identifies the meaning of the values of `column`, also after a restore has copied it to another
 /// table.
 std::uint64_t get_rewrite_id(const ColumnDefinition& column, TableId table) {
-  return column.rewrite_id != 0 ? column.rewrite_id : table.value;
+  return is_rewritten(column) ? column.rewrite_id : table.value;
 }
 
 /// Whether the rows of `past` lack the values that `column` of `table` has for them.
@@ -87,8 +90,7 @@ bool is_recomputed(const ColumnDefinition& column, TableId table, const TableSta
            past.version->definition->find_column_index(column.name).has_value();
   }
   // `check_same_columns` compares generation expressions, and the types of an unrelated table.
-  if (column.is_generated() || (!is_same_table && get_rewrite_id(column, table) == table.value))
-    return false;
+  if (column.is_generated() || (!is_same_table && !is_rewritten(column))) return false;
   return get_rewrite_id(column, table) != get_rewrite_id(*past_column, past.entry.id);
 }
 

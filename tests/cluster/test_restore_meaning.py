@@ -1,6 +1,7 @@
 """RESTORE installs no row whose values or constraints have changed their meaning, and repeats no
 value of a sequence."""
 
+import contextlib
 import uuid
 
 import pytest
@@ -84,7 +85,12 @@ def test_partition_from_before_a_default_without_one_value_is_refused(writer, co
     later = commit(writer, f"{add_token}; INSERT INTO lines (month) VALUES (1)")
     with expect_error("42804"):
         writer.execute(f"RESTORE TABLE lines PARTITION p1 {past}")
-    for change in ("TRUNCATE lines", f"DROP TABLE lines; {create_lines}; {add_token}"):
+    for change in (
+        "TRUNCATE lines",
+        f"DROP TABLE lines; {create_lines}; {add_token}",
+        """CREATE TABLE copied (LIKE lines INCLUDING CONSTRAINTS) PARTITION BY LIST (month);
+        DROP TABLE lines; ALTER TABLE copied RENAME TO lines""",
+    ):
         writer.execute(f"{change}; RESTORE TABLE lines PARTITION p1 {later}")
         assert fetch_value(writer, "SELECT count(token) FROM lines") == 1
 
@@ -95,6 +101,19 @@ def test_partition_gets_the_constant_default_of_a_later_column(writer):
     writer.execute("ALTER TABLE lines ADD remark text DEFAULT NULL")
     writer.execute(f"RESTORE TABLE lines PARTITION p1 {past}")
     assert writer.execute("SELECT tax, note, remark FROM lines").fetchall() == [(7, None, None)] * 2
+
+
+@pytest.mark.parametrize(
+    ("constraint", "sqlstate"),
+    [("CHECK (VALUE > 0)", None), ("NOT NULL", "23502"), ("CHECK (VALUE IS NOT NULL)", "23514")],
+)
+def test_domain_of_a_later_column_decides_about_null(writer, constraint, sqlstate):
+    past = commit(writer, CREATE_LINES.format("int"))
+    writer.execute(f"CREATE DOMAIN rate int {constraint}")
+    writer.execute("TRUNCATE lines; ALTER TABLE lines ADD tax rate")
+    with expect_error(sqlstate) if sqlstate else contextlib.nullcontext():
+        writer.execute(f"RESTORE TABLE lines PARTITION p1 {past}")
+    assert writer.execute("SELECT tax FROM lines").fetchall() == [(None,)] * (0 if sqlstate else 2)
 
 
 def test_partition_is_restored_across_changes_that_keep_the_values(writer):

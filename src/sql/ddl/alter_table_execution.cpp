@@ -181,7 +181,7 @@ Task<Status> apply_action(Environment& environment, TableEditor& editor, const A
   CO_ASSIGN_OR_RETURN(ColumnDefinition* const added, editor.find_column(action.column.name));
   // The rows of former versions have no value for a volatile or long default.
   if (is_volatile || (has_initial_value && is_null(added->initial_value)))
-    added->rewrite_id = editor.get_id().value;
+    added->rewrite_id = kWithoutInitialValue;
   if (is_generated)
     CO_RETURN_IF_ERROR(co_await set_generation(environment, editor, action.column.name,
                                                action.column.generation_expressions[0]));
