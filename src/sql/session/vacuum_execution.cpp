@@ -1,5 +1,8 @@
 #include "sql/session/vacuum_execution.h"
 
+#include <algorithm>
+#include <array>
+
 #include "history/purge_request.h"
 #include "maintenance/merged_segment_drop.h"
 #include "sql/ddl/ddl_execution.h"
@@ -61,15 +64,20 @@ Task<Status> rewrite_next_partition(std::optional<EncodedKey>& next_bound, Trans
   co_return co_await editor.rewrite_partition(index);
 }
 
-Task<Status> rewrite_stale_partition(const StalePartition& partition, Transaction& transaction,
-                                     const TableState& table) {
+std::unexpected<Error> make_conflict_error(const StalePartition& partition) {
+  return make_error(ErrorCode::kSerializationFailure,
+                    "table \"{}\" was renamed or dropped; retry the statement",
+                    partition.table_name.name);
+}
+
+Task<Status> rewrite_stale_partition(const StalePartition& partition, PurgeRewrites& rewrites,
+                                     Transaction& transaction, const TableState& table) {
+  if (table.entry.id != partition.table) co_return make_conflict_error(partition);
   const PartitionMap& partitions = table.version->partitions;
   const std::optional<std::size_t> index = partitions.find_by_name(partition.name);
-  if (table.entry.id != partition.table || !index) {
-    co_return make_error(
-        ErrorCode::kSerializationFailure,
-        "table \"{}\" or its partition was renamed or dropped; retry the statement",
-        partition.table_name.name);
+  if (!index) {
+    rewrites.absent_partitions.emplace(partition.table, partition.name);
+    co_return Status();
   }
   if (partitions.get_view(*index).content.is_empty()) co_return Status();
   TableEditor editor(transaction, table);
@@ -78,13 +86,24 @@ Task<Status> rewrite_stale_partition(const StalePartition& partition, Transactio
 
 }  // namespace
 
-Task<Status> rewrite_partitions(SessionState& session, std::span<const StalePartition> partitions) {
+Task<Result<PurgeRewrites>> rewrite_partitions(SessionState& session,
+                                               std::span<const StalePartition> partitions,
+                                               const PurgeRewrites& previous) {
+  using enum ErrorCode;
+  constexpr std::array kNameErrorCodes{kUndefinedTable, kInvalidSchemaName, kWrongObjectType};
+  PurgeRewrites rewrites;
   for (const StalePartition& partition : partitions) {
     const TableName name{partition.table_name.schema, partition.table_name.name};
-    const TableRewrite rewrite = std::bind_front(rewrite_stale_partition, std::cref(partition));
-    CO_RETURN_IF_ERROR(co_await commit_rewrite(session, name, rewrite));
+    const TableRewrite rewrite =
+        std::bind_front(rewrite_stale_partition, std::cref(partition), std::ref(rewrites));
+    const Status status = co_await commit_rewrite(session, name, rewrite);
+    if (!status && std::ranges::contains(kNameErrorCodes, status.error().code))
+      co_return make_conflict_error(partition);
+    CO_RETURN_IF_ERROR(status);
   }
-  co_return Status();
+  rewrites.is_complete =
+      std::ranges::includes(previous.absent_partitions, rewrites.absent_partitions);
+  co_return rewrites;
 }
 
 Task<Status> rewrite_tables(SessionState& session, std::vector<TableName> tables) {
