@@ -26,7 +26,8 @@ std::optional<HistoryStep> plan_orphan_step(const HistoryState& state, FinishedS
     const std::size_t count = std::min(objects.size(), kMaxStepGarbageCount);
     step.garbage.assign(objects.end() - static_cast<std::ptrdiff_t>(count), objects.end());
     objects.resize(objects.size() - count);
-    if (is_first_search) step.update.set_orphan_purge_number(searched_count + 1);
+    // The search of a purge that has arrived meanwhile will skip these.
+    if (index.unsearched_purge_count() > 0) step.update.set_orphan_purge_number(searched_count + 1);
     search.has_logged_orphans = true;
     return step;
   }

@@ -51,7 +51,7 @@ class ScopeSearch {
                                       std::set<TableId> marked_tables) {
     add_current_names(names);
     add_released_links();
-    ReceivedRows received_rows(*state_.index);
+    ReceivedRows received_rows(state_);
     CommitScan scan;
     scan.visit_commit = [&](const proto::HistoryCommit& commit) {
       received_rows.add_commit(commit);

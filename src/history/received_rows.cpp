@@ -1,5 +1,7 @@
 #include "history/received_rows.h"
 
+#include <algorithm>
+
 #include "history/purge_request.h"
 #include "history/table_groups.h"
 
@@ -12,15 +14,18 @@ ReceivedRows::Location decode_location(const proto::PartitionLocation& message) 
 
 }  // namespace
 
-ReceivedRows::ReceivedRows(const proto::HistoryIndex& index) {
-  for (const proto::RowHolder& holder : index.row_holders()) {
+ReceivedRows::ReceivedRows(const HistoryState& state) : state_(state) {
+  for (const proto::RowHolder& holder : state.index->row_holders()) {
     Content& content = contents_[{TableId{holder.table_id()}, ""}];
     for (const std::uint64_t id : holder.source_table_ids()) content.sources.insert(TableId{id});
+    for (const std::uint64_t id : holder.former_source_table_ids())
+      content.former_sources.insert(TableId{id});
     content.is_rewritten = holder.is_rewritten();
   }
 }
 
 void ReceivedRows::add_commit(const proto::HistoryCommit& commit) {
+  lsn_ = Lsn{commit.lsn()};
   for (const proto::RowTransfer& transfer : commit.description().row_transfers()) {
     if (!transfer.is_partial()) add_transfer(transfer);
   }
@@ -39,6 +44,9 @@ void ReceivedRows::add_transfer(const proto::RowTransfer& transfer) {
   if (!transfer.has_source()) return set_sources(target, {});
   const Location source = decode_location(transfer.source());
   std::set<TableId> sources = list_holders(source);
+  if (const auto entry = contents_.find(source);
+      transfer.has_source_lsn() && entry != contents_.end())
+    sources.insert(entry->second.former_sources.begin(), entry->second.former_sources.end());
   if (!transfer.has_source_lsn())
     set_sources(source, transfer.is_exchange() ? list_holders(target) : std::set<TableId>());
   set_sources(target, std::move(sources));
@@ -54,11 +62,28 @@ std::set<TableId> ReceivedRows::list_holders(const Location& location) const {
 
 void ReceivedRows::set_sources(const Location& location, std::set<TableId> sources) {
   sources.erase(location.first);
-  if (sources.empty()) {
+  Content content{std::move(sources)};
+  const auto entry = contents_.find(location);
+  if (entry != contents_.end() && has_pending_restore(location.first)) {
+    content.former_sources = std::move(entry->second.former_sources);
+    content.former_sources.merge(entry->second.sources);
+  }
+  if (content.sources.empty() && content.former_sources.empty()) {
     contents_.erase(location);
   } else {
-    contents_[location] = {std::move(sources)};
+    contents_[location] = std::move(content);
   }
+}
+
+bool ReceivedRows::has_pending_restore(TableId table) const {
+  const auto takes_earlier_version = [&](const proto::ContentTransfer& transfer) {
+    return transfer.source_table_id() == table.value && transfer.has_source_lsn() &&
+           transfer.source_lsn() < lsn_.value;
+  };
+  return std::ranges::any_of(state_.restores, [&](const auto& restore) {
+    return restore->lsn() >= lsn_.value &&
+           std::ranges::any_of(restore->transfers(), takes_earlier_version);
+  });
 }
 
 void ReceivedRows::encode_holders(const std::function<bool(TableId)>& is_dropped,
@@ -69,6 +94,8 @@ void ReceivedRows::encode_holders(const std::function<bool(TableId)>& is_dropped
     proto::RowHolder& holder = *index.add_row_holders();
     holder.set_table_id(location.first.value);
     for (const TableId source : content.sources) holder.add_source_table_ids(source.value);
+    for (const TableId source : content.former_sources)
+      holder.add_former_source_table_ids(source.value);
     holder.set_is_rewritten(content.is_rewritten);
   }
 }

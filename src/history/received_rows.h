@@ -8,6 +8,7 @@
 
 #include "common/identifiers.h"
 #include "log/history_format.pb.h"
+#include "log/history_state.h"
 
 namespace fenceline {
 
@@ -19,8 +20,8 @@ class ReceivedRows {
   /// A table and the name of its partition, which is empty if it has none.
   using Location = std::pair<TableId, std::string>;
 
-  /// As of the released position.
-  explicit ReceivedRows(const proto::HistoryIndex& index);
+  /// As of the released position of `state`, which must outlive it.
+  explicit ReceivedRows(const HistoryState& state);
 
   /// In log order.
   void add_commit(const proto::HistoryCommit& commit);
@@ -35,13 +36,20 @@ class ReceivedRows {
   struct Content {
     std::set<TableId> sources;
     bool is_rewritten = false;
+    /// Those of the replaced contents that a later restore can take.
+    std::set<TableId> former_sources;
   };
 
   void add_transfer(const proto::RowTransfer& transfer);
   /// Returns the tables that have had the content of `location`, its own too.
   std::set<TableId> list_holders(const Location& location) const;
   void set_sources(const Location& location, std::set<TableId> sources);
+  /// Whether the present commit or a later one restores an earlier version of `table`.
+  bool has_pending_restore(TableId table) const;
 
+  const HistoryState& state_;
+  /// Of the present commit.
+  Lsn lsn_;
   std::map<Location, Content> contents_;
 };
 

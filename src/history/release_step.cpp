@@ -318,7 +318,7 @@ class ReleasePlanner {
   std::set<TableId> changed_tables_;
   TableGroups links_;
   TableGroups transfer_links_;
-  ReceivedRows received_rows_{*state_.index};
+  ReceivedRows received_rows_{state_};
   std::set<TableId> dropped_tables_;
   /// With the hash of each name.
   std::set<std::pair<TableId, std::uint64_t>> dropped_names_;

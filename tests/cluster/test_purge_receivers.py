@@ -137,3 +137,42 @@ def test_purge_rewrites_a_partition_that_has_received_a_deleted_value_before_the
     expire_history(cluster)
     with cluster.connect() as writer:
         erase_customers(cluster, writer)
+
+
+def detach_deleted_value(writer):
+    for script in (LOAD, DELETE, TRANSFERS["detach"][0]):
+        writer.execute(script)
+    for prefix in ("0001", "1500", "2500"):
+        lsn = commit_script(
+            writer, f"UPDATE customers_1 SET balance = 1 WHERE email LIKE '{prefix}%'"
+        )
+    return lsn
+
+
+@pytest.mark.parametrize("is_expired", [False, True], ids=["retained", "expired"])
+@pytest.mark.parametrize("removal", ["TRUNCATE", "DELETE FROM"])
+def test_purge_rewrites_a_receiver_that_was_emptied_and_restored(
+    start_cluster, removal, is_expired
+):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        lsn = detach_deleted_value(writer)
+        writer.execute(f"{removal} customers_1")
+        writer.execute(f"RESTORE TABLE customers_1 FOR SYSTEM_VERSION AS OF {lsn}")
+    if is_expired:
+        expire_history(cluster)
+    with cluster.connect() as writer:
+        erase_customers(cluster, writer)
+        assert writer.execute("SELECT count(*) FROM customers_1").fetchone() == (3000,)
+
+
+@pytest.mark.xfail(
+    reason="Y702: a commit without a history records no receiver",
+    strict=True,
+    raises=AssertionError,
+)
+def test_purge_without_a_history_rewrites_a_receiver(start_cluster):
+    cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
+    with cluster.connect() as writer:
+        detach_deleted_value(writer)
+        erase_customers(cluster, writer)

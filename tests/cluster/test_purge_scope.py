@@ -1,11 +1,13 @@
 """A purge reaches each table that has held the rows and spares the others, or changes nothing."""
 
+import contextlib
 import os
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from psycopg.errors import WrongObjectType
 from support.backup import Backup
 from support.cluster import Cluster
 from support.erasure import INDEXED_SECRET as SECRET
@@ -529,3 +531,20 @@ def test_purge_ignores_a_former_partition_whose_name_has_given_no_rows(writer, s
     writer.execute("CREATE TABLE archive (id int)")
     writer.execute("ALTER TABLE archive PURGE HISTORY")
     assert count_past_rows(writer, "customers", lsn) == 1
+
+
+@pytest.mark.xfail(
+    reason="Y707: each purge waits for the other", strict=True, raises=WrongObjectType
+)
+def test_purge_accepts_two_names_that_were_partitions_of_each_other(writer):
+    for parent, partition in (("lines", "archive"), ("archive", "lines")):
+        writer.execute(
+            f"""CREATE TABLE {parent} (id int) PARTITION BY LIST (id);
+            CREATE TABLE {partition} PARTITION OF {parent} DEFAULT;
+            INSERT INTO {parent} VALUES (1)"""
+        )
+        writer.execute(f"DROP TABLE {parent}")
+    with contextlib.suppress(WrongObjectType):
+        writer.execute("ALTER TABLE lines PURGE HISTORY")
+    for name in ("archive", "lines"):
+        writer.execute(f"ALTER TABLE {name} PURGE HISTORY")

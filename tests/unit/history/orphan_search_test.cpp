@@ -103,6 +103,7 @@ TEST(OrphanStep, counts_the_searched_purges_after_their_orphans_and_ends_after_a
   EXPECT_EQ(state.index->unsearched_purge_count(), 3);
   EXPECT_THAT(log_search({3, purge_time + absl::Hours(25), {objects}}), ElementsAre(2, 2, 2, 3));
   EXPECT_EQ(state.index->unsearched_purge_count(), 1);
+  EXPECT_THAT(log_search({3, purge_time, {objects}}), ElementsAre(4, 4));
   log_search({4, purge_time + absl::Hours(23)});
   EXPECT_EQ(state.index->unsearched_purge_count(), 0);
   EXPECT_NE(state.index->orphan_search_end_time(), 0);
