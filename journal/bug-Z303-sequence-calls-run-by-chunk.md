@@ -13,5 +13,4 @@
 **Fix.** The sequence calls of a plan get one row at a time if it has a conditional write and a read that may name the same
 sequence, or writes in two terms of one `AND` or `OR`.
 
-**Cost.** Such a statement takes 10 to 20 microseconds more for each row. A correlated subquery above the conditional
-write, as in `RETURNING`, still reads after the writes of all rows.
+**Cost.** Such a statement takes 10 to 20 microseconds more for each row. [Z304](bug-Z304-subquery-in-returning-reads-later-value.md) remains.

@@ -43,6 +43,19 @@ def test_statement_that_is_described_again_accepts_a_type_of_the_same_size(clust
         assert result.error_message == b""
 
 
+@expect_failure("Y904: the comparison is printed as the negation of IS DISTINCT FROM")
+def test_outer_join_with_a_null_safe_comparison_is_hashed(cluster):
+    with cluster.connect() as connection:
+        connection.execute(
+            "CREATE TABLE sums AS SELECT n id, n amount FROM generate_series(1, 9) n"
+        )
+        plan = connection.execute(
+            """EXPLAIN SELECT * FROM sums a
+            LEFT JOIN sums b ON a.id = b.id AND a.amount IS NOT DISTINCT FROM b.amount"""
+        ).fetchall()
+        assert "HASH_JOIN" in str(plan)
+
+
 def run_script(system, script):
     """Returns the rows of the last statement, or the SQLSTATE of the first error."""
     with system.connect(autocommit=False) as connection:
@@ -55,6 +68,9 @@ def run_script(system, script):
 
 
 DIFFERENT_SCRIPTS = {
+    "Z304": """CREATE SEQUENCE s; SELECT nextval('s'); CREATE TABLE t (id int, number bigint);
+        INSERT INTO t SELECT n, CASE n WHEN 3 THEN nextval('s') END FROM generate_series(1, 4) n
+        RETURNING id, (SELECT currval('s') WHERE id > 0)""",
     "G103": """DECLARE c CURSOR FOR SELECT pg_try_advisory_xact_lock(n)
         FROM generate_series(1, 5) n; FETCH 1 FROM c;
         SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'""",
