@@ -10,34 +10,30 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | ID | Bug | State | Test | Priority |
 |---|---|---|---|---|
 | N01 | [A store that applies both a write of `lease` and a log slot late in one takeover can lose an acknowledged commit](bug-N01-late-conditional-write.md) | open | `tests/unit/simulator/replaced_slot_test.cpp::ExpectedFailureAnOutcomeIsWrongIfTheLeaseIsReplacedToo` | 1 |
-| F614 | [A duplicate upload that the store applies after the object's deletion and after a change of the primary keeps an erased value](bug-F614-orphans-keep-erased-value.md) | partly fixed | `tests/faults/test_open_bugs.py::test_late_duplicate_upload_keeps_no_erased_value` | 2 |
-| J105 | [If the loss of a manifest stays unnoticed until its version has expired, a purge leaves its blocks](bug-J105-purge-misses-loss-in-collection.md) | partly fixed | `tests/cluster/test_purge_orphans.py::test_purge_erases_the_blocks_of_a_manifest_that_the_collector_has_missed` | 2 |
-| J707 | [In a view, a table's whole row inside a join with an alias lacks the columns that were added later, and blocks `DROP COLUMN`](bug-J707-whole-row-in-aliased-join.md) | partly fixed | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[J707]` | 2 |
-| J903 | [Many open transactions on tables with megabytes of partition bounds can exceed the documented memory, by up to 32 MiB each](bug-J903-transactions-keep-versions.md) | open | `tests/faults/test_open_bugs.py::test_versions_of_many_open_transactions_stay_within_the_documented_size` | 2 |
-| K309 | [With `--history-retention=0`, an import loads a file again if its rows are copied from another table into an empty target during that import](bug-K309-moved-rows-without-history.md) | partly fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_files_whose_rows_arrive_during_an_import_without_the_history` | 2 |
+| K309 | [Without a history, an import loads a file again if, during that import, its rows are deleted and exactly as many are inserted from the table that has that file](bug-K309-moved-rows-without-history.md) | partly fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_the_rows_of_an_older_entry_that_arrive_during_an_import` | 2 |
+| Y702 | [With `--history-retention=0`, a purge misses a deleted value in a detached partition](bug-Y702-receiver-without-history.md) | open | `tests/cluster/test_purge_receivers.py::test_purge_without_a_history_rewrites_a_receiver` | 2 |
+| Z103 | [A purge misses a deleted value in a partition that moved to another partitioned table before the history began](bug-Z103-deleted-value-in-moved-partition.md) | open | `tests/cluster/test_purge_receivers.py::test_purge_rewrites_a_partition_that_has_received_a_deleted_value_before_the_history` | 2 |
+| Z304 | [If only one row of a statement calls `nextval`, a correlated subquery with `currval` in `RETURNING` gives earlier rows that value](bug-Z304-subquery-in-returning-reads-later-value.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[Z304]` | 2 |
 | F218 | [A correlated `EXISTS` or a shared join over an unbounded recursion runs until its timeout](bug-F218-unbounded-recursion-reads-all-rows.md) | partly fixed | `tests/faults/test_open_bugs.py::test_unbounded_recursion_ends_with_its_answer` | 3 |
 | G103 | [`pg_try_advisory_lock` in a cursor, a correlated subquery or a shared `WITH` query locks more keys than in PostgreSQL](bug-G103-advisory-locks-beyond-limit.md) | partly fixed | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G103]` | 3 |
 | G201 | [Under an outer `LIMIT`, `nextval` skips values in a correlated subquery, a shared `WITH` query, `VALUES` or `UNION ALL`](bug-G201-nextval-beyond-limit.md) | partly fixed | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G201]` | 3 |
-| H202 | [Behind PgBouncer 1.21 or later, a statement with binary parameters fails with 0A000 after a type change, also for new clients](bug-H202-type-change-behind-pooler.md) | open | `tests/faults/test_open_bugs.py::test_statement_that_is_described_again_accepts_the_described_type` | 3 |
-| J209 | [A restore replaces a partition's own `nextval` default by the parent's, with a warning instead of an error](bug-J209-restore-drops-partition-default.md) | partly fixed | `tests/cluster/test_dumped_defaults.py::test_restore_keeps_or_refuses_another_default_from_the_same_sequence` | 3 |
-| J210 | [PostgreSQL's dump fails with 0A000 if a partition is newer than its table's `NOT VALID` check](bug-J210-restore-of-unvalidated-check.md) | open | `tests/cluster/test_dumped_defaults.py::test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check` | 3 |
-| J705 | [`RESTORE` to a position at which a sequence was at its limit exhausts that sequence](bug-J705-restore-undoes-restart-after-setval.md) | partly fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_ignores_an_earlier_setval_to_the_limit` | 3 |
-| J709 | [A purge of a dropped partition's name misses the partition if a table has also had that name](bug-J709-purge-of-partition-with-namesake.md) | open | `tests/cluster/test_purge_scope.py::test_purge_of_a_dropped_partition_is_refused_although_a_table_had_its_name` | 3 |
-| J801 | [`(SELECT currval(...))` after `nextval` of that sequence fails with 0A000, even in a branch that no row takes](bug-J801-unused-subquery-refuses-sequence-call.md) | partly fixed | `tests/cluster/test_sequence_calls.py::test_subquery_reads_a_sequence_in_the_order_of_postgresql` | 3 |
-| J952 | [Candidates that start together without a primary exceed the store's request limit, which delays the first primary](bug-J952-candidates-start-together.md) | open | `tests/faults/test_open_bugs.py::test_candidates_that_start_together_stay_within_the_limit` | 3 |
-| K503 | [An upsert that changes a key fails with 21000 if a later row proposes the former key](bug-K503-upsert-of-former-key.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[K503]` | 3 |
+| H202 | [Behind PgBouncer 1.21 or later, a binary parameter fails with 0A000 after a type change if values of both types can have the same size, as from `bigint` to `numeric`](bug-H202-type-change-behind-pooler.md) | partly fixed | `tests/faults/test_open_bugs.py::test_statement_that_is_described_again_accepts_a_type_of_the_same_size` | 3 |
+| J210 | [PostgreSQL's dump fails if a default partition, or several hundred others, are newer than their table's `NOT VALID` check](bug-J210-restore-of-unvalidated-check.md) | partly fixed | `tests/cluster/test_dumped_defaults.py::test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check` | 3 |
 | L86 | [On a MinIO bucket with versioning or Object Lock, each commit slows later ones, until lease renewals can time out](bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` | 3 |
 | L87 | [If the store fails just after a commit, a server with another `--endpoint` than the primary's stops answering from its cache after `--max-staleness`](bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` | 3 |
 | Q41 | [Volatile functions in some positions, and a repeated empty grouping set in a correlated subquery, fail with 0A000](bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` | 3 |
 | S01 | [The loss of a zone slows lookups for some seconds](bug-S01-zone-loss-latency.md) | partly fixed | `None: it shows only in the benchmark at full size` | 3 |
 | S02 | [A cluster that starts with empty caches under full load refuses queries with 40001 until they have filled](bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) | 3 |
+| Y204 | [The error of a domain's constraint lacks the field of the data type](bug-Y204-domain-metadata.md) | partly fixed | `tests/cluster/test_roles.py::test_domain_violation_names_the_data_type` | 3 |
+| Y707 | [Two purges refuse each other with 42809 if each name has been a partition of the other table](bug-Y707-purges-refuse-each-other.md) | open | `tests/cluster/test_purge_scope.py::test_purge_accepts_two_names_that_were_partitions_of_each_other` | 3 |
+| Y904 | [An outer join or `MERGE` with `IS NOT DISTINCT FROM` in its condition tests all pairs of rows, and such a `MERGE` with a subquery fails with 0A000](bug-Y904-null-safe-outer-join-is-quadratic.md) | open | `tests/faults/test_open_bugs.py::test_outer_join_with_a_null_safe_comparison_is_hashed` | 3 |
 
 ### Checks, documents and reports without a reproduction
 
 | ID | Subject | State |
 |---|---|---|
 | F002 | [One of 40 replicas vanished in a warm-up](bug-F002-replica-vanished-without-log.md) | not reproduced; load runs now keep each log and exit status |
-| F011 | [The pool simulator's check of the request limit](bug-F011-pool-simulator-limit-too-loose.md) | partly fixed: it does not bound a server without a primary before the store throttles |
+| F011 | [The pool simulator's check of the request limit](bug-F011-pool-simulator-limit-too-loose.md) | stricter in each state; it does not bound a server without a primary before the store throttles |
 | F014 | [Some tests failed only now and then](bug-F014-intermittent-test-failures.md) | two causes fixed; a third was not reproduced |
 | V261, V262, V321, V322, V323, V324, V351 | Found on a branch that no longer exists. Nothing is known of them, except that V321 was a remainder of V231, and may be F805 | unknown |
 
@@ -155,6 +151,7 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | F611 | [No purge finds a table that a recovery has dropped](bug-F611-purge-of-table-dropped-by-recovery.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_finds_a_table_that_a_recovery_has_dropped` |
 | F612 | [The disk cache keeps a dropped table whose history has expired](bug-F612-expired-table-stays-in-cache.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_of_an_expired_table_erases_the_disk_cache` |
 | F613 | [The residency plan keeps an erased key without a replica](bug-F613-residency-plan-without-replica.md) | fixed | `tests/cluster/test_erasure.py::test_an_erased_key_leaves_the_residency_plan_without_a_replica` |
+| F614 | [Orphans keep an erased value](bug-F614-orphans-keep-erased-value.md) | fixed | `tests/faults/test_late_uploads.py::test_upload_that_lands_after_a_takeover_keeps_no_erased_value` |
 | F615 | [A purge is counted although cache files could not be deleted](bug-F615-cache-deletion-fails-silently.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_is_counted_only_after_the_cache_files_are_deleted` |
 | F616 | [fenceline_erased_purges is absent without a disk cache](bug-F616-metric-without-disk-cache.md) | fixed | `tests/cluster/test_purge_scope.py::test_server_without_a_disk_cache_counts_a_purge` |
 | F701 | [Late writes of `checkpoint` and of a slot revived a failed commit](bug-F701-late-checkpoint-revives-commit.md) | fixed | `tests/faults/test_late_checkpoint.py::test_outcomes_stay_true_after_a_late_slot_and_a_late_checkpoint` |
@@ -286,6 +283,7 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | J102 | [Among equal workers of `LIMIT 1 FOR UPDATE`, some got no job](bug-J102-queue-worker-starves.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
 | J103 | [Beside a statement with many restarts, `SKIP LOCKED` skipped free rows](bug-J103-exclusion-blocks-unrelated-rows.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
 | J104 | [A `latest` read without `lease` took a truncated slot for the end of the log](bug-J104-stale-latest-read-without-lease.md) | fixed | `tests/faults/test_late_checkpoint.py::test_latest_read_without_the_lease_takes_no_truncated_slot_for_the_end` |
+| J105 | [A purge leaves the blocks of a manifest whose loss only the collector has met](bug-J105-purge-misses-loss-in-collection.md) | fixed | `tests/cluster/test_purge_orphans.py::test_purge_erases_the_blocks_of_a_manifest_that_the_collector_has_missed` |
 | J106 | [The definitions of an open transaction were outside the memory budget](bug-J106-uncommitted-bounds-outside-budget.md) | fixed | `tests/cluster/test_long_definitions.py::test_uncommitted_bounds_count_towards_the_budget` |
 | J201 | [Batches that share a commit let an import double restored rows](bug-J201-shared-commit-hides-copy.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_entry_without_a_batch_hides_no_other_copy` |
 | J202 | [A rename beside ADD PARTITION lets an import double a rebuilt table's rows](bug-J202-rename-hides-copied-rows.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_files_of_a_rebuilt_table` |
@@ -295,6 +293,7 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | J206 | [The documented restore of large tables failed on a `NOT VALID` check](bug-J206-large-restore-checks-old-rows.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_documented_restore_of_large_tables_keeps_rows_that_precede_a_check` |
 | J207 | [After a dump, an import skips the files of a dropped table of the same name](bug-J207-entries-of-dropped-namesake.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_the_entries_of_a_namesake_in_another_database` |
 | J208 | [`key_column_usage` took quadratic time in the number of tables](bug-J208-key-column-usage-is-quadratic.md) | fixed | `tests/cluster/test_partition_catalogs.py::test_key_columns_do_not_pair_the_equal_names_of_all_tables` |
+| J209 | [A restore silently dropped a partition's own default](bug-J209-restore-drops-partition-default.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_restore_keeps_the_default_of_one_partition` |
 | J211 | [Overlapping imports into two tables refuse every later one](bug-J211-overlapping-imports-refused.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_batch_that_spans_the_entry_of_another_table_is_its_own` |
 | J301 | [A purge misses the staging table of rows that moved between partitions](bug-J301-purge-misses-moved-rows.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_follows_rows_between_partitions` |
 | J302 | [An early purge keeps a later one from erasing the objects of a damaged table](bug-J302-early-purge-ends-orphan-search.md) | fixed | `tests/cluster/test_purge_orphans.py::test_early_purge_leaves_the_search_for_orphans_to_a_later_one` |
@@ -315,26 +314,32 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | J601 | [With a `lock_timeout`, `SKIP LOCKED` skipped free rows](bug-J601-lock-timeout-skips-free-rows.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
 | J602 | [Queue workers got 40P01 beside a producer that updates their counter](bug-J602-exclusion-causes-deadlocks.md) | fixed | `tests/cluster/test_statement_restarts.py::test_delay_of_a_new_writer_causes_no_deadlock` |
 | J603 | [Beside a worker with `NOWAIT`, a statement restarted for ever and delayed all other writers](bug-J603-nowait-prolongs-exclusion.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
-| J604 | [A restore dropped a partition's `nextval` default without a warning](bug-J604-restore-drops-nextval-default.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_restore_reports_a_replaced_default` |
+| J604 | [A restore dropped a partition's `nextval` default without a warning](bug-J604-restore-drops-nextval-default.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_restore_keeps_the_default_of_one_partition` |
 | J605 | [Domains were outside the memory budget and the version cache](bug-J605-domains-outside-budget.md) | fixed | `tests/cluster/test_long_definitions.py::test_uncommitted_domains_count_towards_the_budget` |
 | J606 | [An open transaction kept evicted table versions outside the budget](bug-J606-transaction-keeps-versions-outside-budget.md) | fixed | `tests/cluster/test_long_definitions.py::test_versions_that_a_transaction_keeps_count_towards_the_budget` |
 | J701 | [RESTORE ignores the setval that followed the load of the restored rows](bug-J701-restore-ignores-setval-of-restored-rows.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_skips_a_set_position_below_the_limit` |
 | J702 | [DROP TABLE and RESTORE in one transaction repeat IDs](bug-J702-drop-and-restore-in-one-transaction.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_skips_the_values_of_a_copy_that_its_transaction_has_dropped` |
 | J703 | [A column's new sequence splits a shared one at a restore](bug-J703-owned-successor-splits-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_sequence_of_another_column_does_not_replace_a_shared_one` |
 | J704 | [RESTORE takes the serial sequence of an unrelated table](bug-J704-restore-spreads-wrong-default.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_sequence_of_another_column_does_not_replace_a_shared_one` |
+| J705 | [RESTORE exhausts a sequence whose setval to the limit was corrected](bug-J705-restore-undoes-restart-after-setval.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_ignores_an_earlier_setval_to_the_limit` |
 | J706 | [A cached plan misses the rename of a table in a view's constant](bug-J706-cached-view-plan-keeps-name.md) | fixed | `tests/cluster/test_view_dependencies_on_names.py::test_cached_plan_follows_the_rename_of_a_named_table` |
+| J707 | [The whole row of a table in a join with an alias shows a dropped column](bug-J707-whole-row-in-aliased-join.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[rows_in_joins]` |
 | J708 | [The statement in import's error confirms a discarded file](bug-J708-confirmation-copies-discarded-file.md) | fixed | `tests/cluster/transfer/test_import_archive.py::test_confirmation_omits_a_discarded_file` |
+| J709 | [The purge of a dropped partition's name misses it if a table has also had that name](bug-J709-purge-of-partition-with-namesake.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_of_a_namesake_follows_that_of_the_former_parent` |
 | J710 | [One corrupt read lets a purge delete the blocks of another table](bug-J710-corrupt-read-deletes-live-blocks.md) | fixed | `tests/cluster/test_purge_orphans.py::test_corrupt_read_deletes_no_block_of_another_table` |
 | J711 | [A purge leaves the blocks of a manifest that reads as corrupt only in its plan](bug-J711-corrupt-reads-leave-erased-value.md) | fixed | `tests/cluster/test_purge_orphans.py::test_corrupt_reads_leave_no_erased_value` |
 | J712 | [RESTORE PARTITION misses a rewrite by release 3 beside a TRUNCATE or a first INSERT](bug-J712-rewrite-beside-row-change.md) | fixed | `tests/cluster/test_release_3_history.py::test_rewrite_beside_a_truncation_is_noticed` |
+| J801 | [The check of J401 refuses statements that had the right answer](bug-J801-unused-subquery-refuses-sequence-call.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_in_an_unused_branch_does_not_fail` |
 | J802 | [An assigned subquery or a WITH query read the previous currval](bug-J802-assigned-subquery-overtakes-sequence-call.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_that_would_overtake_a_sequence_call_is_refused` |
 | J803 | [The column of jsonb_array_elements in FROM was not named value](bug-J803-json-elements-lack-value-column.md) | fixed | `tests/cluster/test_function_rows.py::test_column_of_json_elements_is_named_value` |
 | J804 | [UPDATE ... FROM expanded documents that join no target row](bug-J804-update-expands-unjoined-documents.md) | fixed | `tests/cluster/test_function_rows.py::test_change_expands_only_the_documents_of_its_target_rows` |
 | J805 | [USING could not read a generated column whose input its statement drops](bug-J805-using-cannot-read-cascaded-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
 | J901 | [Beside a worker with `FOR SHARE`, a statement restarted for ever and delayed all other writers](bug-J901-for-share-prolongs-exclusion.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
 | J902 | [After the loss of the counters, RESTORE left a sequence below the restored rows](bug-J902-restore-after-lost-counters-repeats-ids.md) | fixed | `tests/faults/test_accepted_losses.py::test_restore_passes_on_the_loss_of_the_position_at_its_version` |
+| J903 | [Many open transactions kept evicted table versions outside the budget](bug-J903-transactions-keep-versions.md) | fixed | `tests/cluster/test_version_memory.py` |
 | J904 | [A domain took twice its counted size](bug-J904-domains-take-twice-their-size.md) | fixed | `tests/cluster/test_long_definitions.py::test_uncommitted_domains_count_towards_the_budget` |
 | J951 | [Two corrupt reads of a former manifest let a purge keep the value](bug-J951-corrupt-reads-of-former-version.md) | fixed | `tests/cluster/test_purge_orphans.py::test_corrupt_reads_of_a_former_version_leave_no_erased_value` |
+| J952 | [Candidates that started together exceeded the request limit](bug-J952-candidates-start-together.md) | fixed | `tests/faults/test_store_behavior.py::test_candidates_that_start_together_stay_within_the_limit` |
 | K101 | [An object that returned to the source never reached the backup](bug-K101-returned-object-not-backed-up.md) | fixed | `tests/faults/test_accepted_losses.py::test_object_that_returns_to_the_source_reaches_the_backup` |
 | K102 | [A backup of a busy source with a damaged object never gave up](bug-K102-blocked-backup-never-ends.md) | fixed | `tests/faults/test_backup_damage.py::test_new_commits_do_not_prolong_a_run_that_meets_a_damaged_object` |
 | K103 | [A replica of a backup with a lost slot answered from before the gap](bug-K103-replica-of-damaged-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_replica_refuses_a_backup_with_a_lost_slot` |
@@ -356,11 +361,72 @@ that survives, a hang or unbounded memory. Priority 3 is the rest.
 | K401 | [Table versions held map pages that no cache counted](bug-K401-map-pages-outside-the-cache.md) | fixed | `tests/unit/cache/memory_cache_test.cpp::bounds_the_map_pages_that_its_table_versions_hold` |
 | K501 | [JSON functions expanded a value outside the memory budget](bug-K501-json-functions-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_expanded_value_stays_within_the_documented_size` |
 | K502 | [An error that quoted a large value took 40 times its size](bug-K502-error-message-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_expanded_value_stays_within_the_documented_size` |
+| K503 | [An upsert that changed a key refused a later row with the former key](bug-K503-upsert-of-former-key.md) | fixed | `tests/cluster/test_upsert_keys.py` |
 | M94 | [Index builds exceeded the documented memory](bug-M94-index-builds-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_blocking_build_of_a_large_partition_stays_within_the_documented_size` |
 | Q46 | [An outer column in an outer join or a window works only on the lookup path](bug-Q46-outer-columns-in-joins-and-windows.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[outer_join_subqueries]` |
 | Q99 | [A condition on the result of EXCEPT fails for a removed row](bug-Q99-condition-below-except.md) | fixed | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
 | V132 | [the purge of a detached partition left its keys in the former parent](bug-V132-purge-leaves-merged-entries.md), whose remainder was F609 | fixed | `tests/cluster/test_merged_index.py::test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_expired` |
 | V231 | The same bug as F803 | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_files_whose_rows_came_through_a_staging_table` |
+| Y101 | [`CREATE INDEX CONCURRENTLY` never ended beside loaders in two partitions](bug-Y101-index-build-needs-all-partitions.md) | fixed | `tests/cluster/test_concurrent_index.py::test_build_needs_no_two_busy_partitions_at_once` |
+| Y102 | [`LIMIT 1 FOR UPDATE NOWAIT` restarted without end](bug-Y102-nowait-restarts-without-end.md) | fixed | `tests/cluster/test_statement_restarts.py::test_every_kind_of_row_lock_delays_new_writers_after_many_restarts` |
+| Y103 | [A statement that locks partitions restarted without end](bug-Y103-partition-locks-restart-without-end.md) | fixed | `tests/cluster/test_statement_restarts.py::test_every_kind_of_row_lock_delays_new_writers_after_many_restarts` |
+| Y104 | [Two definitions of a sequence discard each other's reserved range](bug-Y104-definitions-discard-reserved-range.md) | fixed | `tests/cluster/test_sequences.py::test_sessions_with_different_options_share_the_reserved_range` |
+| Y105 | [nextval gets the error of a reservation under another definition](bug-Y105-nextval-gets-error-of-other-definition.md) | fixed | `tests/cluster/test_sequences.py::test_widened_sequence_ignores_the_errors_of_other_sessions` |
+| Y106 | [`DO NOTHING` did not await a small deletion in a loaded partition](bug-Y106-skip-passes-deletion-in-loaded-partition.md) | fixed | `tests/cluster/test_upsert_locks.py::test_skip_awaits_a_small_deletion_after_a_load_of_one_partition` |
+| Y107 | [A former primary with a wrong clock was not overruled in its next term](bug-Y107-former-primary-keeps-wrong-clock.md) | fixed | `tests/unit/replication/commit_clock_test.cpp::a_former_holder_with_a_wrong_clock_is_overruled_in_its_next_term` |
+| Y201 | [An import skipped the files of a dropped partition table of the same name](bug-Y201-entries-of-dropped-partition.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_the_entries_of_a_dropped_partition_table` |
+| Y202 | [An import stored a missing pandas timestamp as -infinity](bug-Y202-missing-timestamp-as-infinity.md) | fixed | `tests/cluster/transfer/test_import_times.py::test_lowest_integer_is_not_read_as_negative_infinity` |
+| Y203 | [Dumped roles lost SUPERUSER, and an MD5 verifier became the password](bug-Y203-restore-of-roles.md) | fixed | `tests/cluster/test_roles.py::test_md5_verifier_does_not_become_the_password` |
+| Y301 | [An index merge commits erased keys after the purge](bug-Y301-merge-outlasts-erasure.md) | fixed | `tests/cluster/test_purge_orphans.py::test_merge_that_outlasts_the_erasure_of_all_rows_is_discarded` |
+| Y302 | [A merged index segment that has lost a shard is never built again](bug-Y302-lost-shard-not-rebuilt.md) | fixed | `tests/cluster/test_merged_index.py::test_merged_segment_with_a_lost_shard_is_built_again` |
+| Y303 | [An erased key stays in the bounds of a detached partition](bug-Y303-deleted-value-in-received-files.md) | fixed | `tests/cluster/test_purge_receivers.py::test_purge_rewrites_a_table_that_has_received_a_deleted_value` |
+| Y304 | [After a failure, the same `reincarnate --accept-loss-at-lsn` command was refused](bug-Y304-repeated-reincarnation-refuses-its-option.md) | fixed | `tests/faults/test_repeated_reincarnation.py` |
+| Y305 | [A backup of a copy connected to the primary of the original](bug-Y305-backup-of-copy-connects-to-original.md) | fixed | `tests/faults/test_backup_link.py` |
+| Y306 | [Damaged transfers made `verify` and `reincarnate` call an intact log incomplete](bug-Y306-damaged-transfers-fail-log-audit.md) | fixed | `tests/faults/test_backup_damage.py::test_damaged_transfer_of_each_slot_is_repeated` |
+| Y307 | [A purge skips the block of a clone that existed within one transaction](bug-Y307-purge-skips-unused-tree.md) | fixed | `tests/unit/history/history_test.cpp::a_purge_takes_an_unused_tree_without_the_children_that_another_table_needs` |
+| Y308 | [A purge misses a staging table once the exchange is older than the history](bug-Y308-purge-forgets-expired-transfer.md) | fixed | `tests/cluster/test_purge_receivers.py::test_purge_ends_the_versions_of_a_receiver_after_the_transfer_has_expired` |
+| Y309 | [The promotion of a backup overwrote the checkpoint of the backup that followed it](bug-Y309-promotion-overwrites-following-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_copy_of_a_backup_is_unchanged_by_the_promotion_of_its_source` |
+| Y310 | [On a replica of a backup, AS OF a later time omitted commits](bug-Y310-as-of-after-backup-position.md) | fixed | `tests/cluster/test_backup_replica.py::test_time_after_the_last_commit_of_the_backup_is_refused` |
+| Y311 | [The history hid a change of a table behind an added or dropped partition](bug-Y311-history-hides-table-change.md) | fixed | `tests/cluster/test_history.py::test_partition_rows_hide_no_change_of_the_table` |
+| Y312 | [RESTORE PARTITION gave NULL to a later column with a volatile or long default](bug-Y312-restore-omits-volatile-default.md) | fixed | `tests/cluster/test_restore_meaning.py::test_partition_from_before_a_default_without_one_value_is_refused` |
+| Y401 | [A sequence repeats the values that other sessions take during a RESTORE](bug-Y401-restore-repeats-concurrent-values.md) | fixed | `tests/cluster/test_concurrent_sequence_restore.py::test_restored_sequence_follows_the_values_of_other_sessions` |
+| Y402 | [A JSON expansion with a join condition ignores the guard in WHERE](bug-Y402-join-condition-loses-document-guard.md) | fixed | `tests/cluster/test_function_rows.py::test_conditions_on_a_table_guard_the_expansion_of_its_documents` |
+| Y403 | [A LEFT JOIN fails with 0A000 for a subquery in its condition](bug-Y403-subquery-in-outer-join-condition.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[outer_join_subqueries]` |
+| Y404 | [currval in a WITH query or a set-returning call precedes an earlier nextval](bug-Y404-currval-precedes-earlier-call.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_that_would_overtake_a_sequence_call_is_refused` |
+| Y405 | [A join with an alias loses the primary keys of its tables](bug-Y405-aliased-join-loses-primary-keys.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[rows_in_joins]` |
+| Y406 | [`array = ALL (correlated subquery)` took a NULL array for another value](bug-Y406-null-array-in-correlated-comparison.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[array_subqueries]` |
+| Y501 | [A constant term makes a LEFT JOIN with a subquery quadratic](bug-Y501-constant-term-loses-hash-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[outer_join_subqueries]` |
+| Y502 | [An inlined subquery reads the nextval of a later row](bug-Y502-inlined-subquery-after-variable-write.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_that_would_overtake_a_sequence_call_is_refused` |
+| Y503 | [nextval of a column overtakes the lastval of earlier rows](bug-Y503-variable-write-overtakes-lastval.md) | fixed | `tests/cluster/test_sequence_calls.py::test_write_for_one_row_is_ordered_with_the_reads_of_other_rows` |
+| Y504 | [The history showed `DROP TABLE` for a table that had lost only a partition](bug-Y504-history-names-drop-table.md) | fixed | `tests/cluster/test_history.py::test_partition_rows_hide_no_change_of_the_table` |
+| Y505 | [WHERE does not guard a JSON expansion in a correlated or locking query](bug-Y505-document-guard-in-subquery-and-lock.md) | fixed | `tests/cluster/test_function_rows.py::test_conditions_guard_an_expansion_that_stays_in_its_join` |
+| Y601 | [After a reverted type change, a named statement misread a described type](bug-Y601-reverted-type-change.md) | fixed | `tests/cluster/test_migrated_types.py::test_reverted_migration_misreads_no_described_type` |
+| Y602 | [A cached COPY description was missed after ATTACH or DETACH](bug-Y602-cached-copy-types-of-partition.md) | fixed | `tests/cluster/test_migrated_types.py::test_cached_description_follows_the_name_of_a_partition` |
+| Y603 | [An import deadlocked with itself behind a small pool](bug-Y603-import-deadlock-in-pool.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_batch_reads_its_proof_on_its_own_connection` |
+| Y604 | [A restored partition's CHECK kept outdated bounds](bug-Y604-bounds-of-restored-check.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_restore_keeps_the_check_of_single_partitions` |
+| Y701 | [A purge misses a receiver that was emptied and then restored](bug-Y701-purge-misses-restored-receiver.md) | fixed | `tests/cluster/test_purge_receivers.py::test_purge_rewrites_a_receiver_that_was_emptied_and_restored` |
+| Y703 | [A purge failed with 42P01 for a staging table that a job dropped meanwhile](bug-Y703-purge-reports-dropped-receiver.md) | fixed | `tests/cluster/test_purge_changed_receivers.py::test_purge_can_be_retried_if_the_receiver_loses_its_name` |
+| Y704 | [A purge is counted before the orphans of a running search are deleted](bug-Y704-purge-counted-before-orphans.md) | fixed | `tests/unit/history/orphan_search_test.cpp::counts_the_searched_purges_after_their_orphans_and_ends_after_a_day` |
+| Y705 | [A restarted candidate with a fast clock overruled the store](bug-Y705-fast-candidate-overrules-store.md) | fixed | `tests/unit/replication/commit_clock_test.cpp::the_served_time_of_a_fast_clock_does_not_confirm_that_clock` |
+| Y706 | [Every purge failed with 40001 after a receiver had dropped an emptied partition](bug-Y706-purge-fails-for-absent-partition.md) | fixed | `tests/cluster/test_purge_changed_receivers.py::test_purge_succeeds_after_the_removal_of_an_emptied_partition` |
+| Y801 | [A row at the limit makes RESTORE exhaust a sequence](bug-Y801-sentinel-row-exhausts-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_ignores_special_rows_at_or_beyond_the_limit` |
+| Y802 | [A sequence that was changed to NO CYCLE returns to low values at a takeover](bug-Y802-reservation-cycles-in-advance.md) | fixed | `tests/cluster/test_sequences.py::test_reservation_does_not_cycle_in_advance` |
+| Y803 | [RESTORE repeats concurrent values after CREATE TABLE or a forward setval](bug-Y803-restore-misses-recreated-table-and-setval.md) | fixed | `tests/cluster/test_concurrent_sequence_restore.py::test_restored_sequence_follows_a_block_that_another_session_has_reserved` |
+| Y804 | [RESTORE PARTITION refused a later column of a domain, and a table from LIKE](bug-Y804-false-refusal-of-partition-restore.md) | fixed | `tests/cluster/test_restore_meaning.py::test_domain_of_a_later_column_decides_about_null` |
+| Y901 | [The history showed a partition that was dropped and created again as `MAINTENANCE`](bug-Y901-replaced-partition-shown-as-maintenance.md) | fixed | `tests/cluster/test_history.py::test_partition_rows_hide_no_change_of_the_table` |
+| Y902 | [After a rename of the parent, an import skipped a dropped partition's files](bug-Y902-dropped-partition-of-renamed-table.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_the_entries_of_a_dropped_partition_after_a_rename` |
+| Y903 | [A detached table kept the restored CHECK of other partitions](bug-Y903-detached-check-of-other-partition.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_restore_keeps_the_check_of_single_partitions` |
+| Z101 | [The first primary after reincarnate follows its wrong clock](bug-Z101-incarnation-forgets-clock.md) | fixed | `tests/faults/test_history_clocks.py::test_first_primary_of_an_incarnation_continues_the_time` |
+| Z102 | [AS OF now() on the primary omits an acknowledged commit](bug-Z102-now-precedes-commit.md) | fixed | `tests/faults/test_history_clocks.py::test_present_time_selects_a_commit_that_is_dated_ahead_of_the_clock` |
+| Z201 | [Dropping thousands of large definitions at once fails with 53200](bug-Z201-large-drop-exceeds-budget.md) | not a bug | `tests/cluster/test_version_memory.py::test_statement_with_too_many_tables_changes_nothing` |
+| Z202 | [Open cursors kept table versions outside the budget](bug-Z202-cursors-keep-versions.md) | fixed | `tests/cluster/test_version_memory.py::test_versions_of_open_cursors_add_up` |
+| Z301 | [Dropping a primary key breaks a view with a whole row under an outer join](bug-Z301-dropped-key-breaks-whole-row.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[rows_in_joins]` |
+| Z302 | [IN evaluated the items after its first match](bug-Z302-in-list-evaluates-later-items.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_values]` |
+| Z303 | [A conditional nextval overtakes the calls of earlier rows](bug-Z303-sequence-calls-run-by-chunk.md) | fixed | `tests/cluster/test_sequence_calls.py::test_write_for_one_row_is_ordered_with_the_reads_of_other_rows` |
+| Z401 | [A driver's retry of a binary COPY stored wrong values](bug-Z401-cached-copy-types.md) | fixed | `tests/cluster/test_migrated_types.py::test_binary_copy_that_repeats_a_cached_description_ends_the_connection` |
+| Z402 | [An import loaded a file again whose rows another COPY had added meanwhile](bug-Z402-copy-during-import.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_the_rows_of_an_older_entry_that_arrive_during_an_import` |
+| Z403 | [The documented copy of roles lost the membership of a name with ` GRANTED BY `](bug-Z403-role-name-with-granted-by.md) | fixed | `tests/cluster/test_pg_dump.py::test_documented_copy_of_roles_keeps_a_name_with_keywords` |
+| Z404 | [The catalogs omitted the foreign keys of a partition table](bug-Z404-foreign-keys-of-partitions.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_catalogs_show_the_foreign_keys_of_a_partition` |
 
 ## Fixed: found between releases 2 and 3
 

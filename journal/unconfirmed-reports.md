@@ -6,16 +6,16 @@ Model-run tests saw each of these once, or inferred it from the code. Each was t
 
 | Subject | IDs |
 |---|---|
-| The log and backups | F107, F713, H801, J104, J504, K101 to K104 |
-| Locks and restarts | F119, G101, G102, K203 |
-| Queries and sequences | G301, G302, K201, K202, K204 |
-| Definitions | F413, G304 to G306, H705, K305, K306 |
-| History and erasure | F602, F603, J301, K302 to K304, K307, K308, K310, K311 |
-| Dumps and import | F810, F811, F814, G503, G504, K301 |
+| The log and backups | F107, F713, H801, J104, J504, K101 to K104, Z101, Z102 |
+| Locks and restarts | F119, G101, G102, K203, K503 |
+| Queries and sequences | G301, G302, K201, K202, K204, Z302, Z303 |
+| Definitions | F413, G304 to G306, H705, K305, K306, Z301 |
+| History and erasure | F602, F603, F614, J301, K302 to K304, K307, K308, K310, K311 |
+| Dumps and import | F810, F811, F814, G503, G504, K301, Z401, Z403, Z404 |
 | Memory and limits | F901, F908, F909, F914, K501, K502 |
 
 The two conditionals whose unselected branch GCC 14.3 could have evaluated unsafely are rewritten.
-G103, G201, H202, K309 and K503 repeated, and are still open.
+G103, G201, H202 and K309 repeated, and are still open.
 
 ## Did not repeat, or equal PostgreSQL
 
@@ -26,6 +26,7 @@ G103, G201, H202, K309 and K503 repeated, and are still open.
 - `fenceline_erased_purges` while a replica cannot load a version.
 - `pg_dump` of a partition with the name of a type; a negative count in a binary array.
 - `pg_restore --clean` of a partitioned table reports one error, as in PostgreSQL, and restores everything.
+- `lastval` after a restart for memory; a single candidate that loses the store while it has locks.
 - 1,000 uses of a large enum fail with 53200 within the documented memory. A correlated `jsonb_agg` over 100,000 groups succeeds.
 
 ## Repeated, without a loss or a wrong value
@@ -41,6 +42,9 @@ G103, G201, H202, K309 and K503 repeated, and are still open.
 | `'allballs'`, `'1-0.5'::interval`, `'_varchar'::regtype`, the year 294276 and `SET a[1]` are refused | Clear errors |
 | `'1:02 1.25 days'` keeps the fraction of the day, which PostgreSQL drops | The value is that of the text |
 | A correlated `ORDER BY ... LIMIT 1` is slow for thousands of rows | Speed |
+| `REPEATABLE READ` gives a false 40001 after 250,000 written keys | Documented; an exact answer needs an unbounded record of writes |
+| A `LEFT JOIN` with a condition, or a `LATERAL` subquery, over a large JSON document fails with 53200 | See [Y402](bug-Y402-join-condition-loses-document-guard.md) |
+| A sequence with a small range reserves few values for each commit | Speed |
 | `export` omits generated columns | Documented |
 
 ## Only read
@@ -52,10 +56,17 @@ G103, G201, H202, K309 and K503 repeated, and are still open.
 
 ## Not tried
 
-- `lastval` after a restart for memory; a single candidate that loses the store while it has locks; the cases in which PostgreSQL orders checks and actions otherwise.
-- Credentials from `role_arn`, web identity or a container; systemd.
-- Once in 546 commits under wrong clocks, `AS OF` a statement's `now()` omitted an earlier commit, probably within the correction's error of 0.5 s.
-- A promoted database may lose its trust in the store's clock, which the fix of H805 needs. `backup` does not repeat deletions after its own late uploads.
-- A driver that repeats a binary `COPY` unchanged after 40001 can store wrong values, as asyncpg 0.27 did; see [T102](bug-T102-jdbc-retry-declares-old-type.md).
-- `key_column_usage` omits the foreign keys of partitions. `v IN (0, 10/v)` divides by zero. Dropping a primary key breaks a view with a whole row under an outer join.
-- The documented copy of roles mishandles a name that contains ` GRANTED BY `.
+- The cases in which PostgreSQL orders checks and actions otherwise, such as two foreign keys on one column with conflicting actions.
+- Credentials from `role_arn`, web identity or a container; systemd; drivers over TLS; pgx, Npgsql and ODBC.
+- A `setval` that fails with 40001 after an unknown outcome may still take effect. A replica with a slow clock may not await a pending commit in `AS OF` a time.
+- Behind a pooler, a client that learned a type between two migrations may have its binary value read as the last type; see [H202](bug-H202-type-change-behind-pooler.md).
+- Import does not seem to detect the stale files in a directory with `_committed_*` markers, or one file under two hard links.
+- A lost manifest that returns during a search for orphans; a transfer in a lost history segment; the duration of that search at full size.
+
+## Seen, and not examined
+
+- `VACUUM ("full")` with a quoted option does nothing. `verify` names no remedy for a lost `identity`.
+- A default loses its trailing spaces after changes from `text` to `char(n)` and back. `ALTER TABLE ONLY ... DROP DEFAULT` also drops a partition's own default.
+- A clone gets an exhausted sequence after a later `setval` to the limit. A restore does not skip the values from an uncommitted `RESTART` of its own transaction.
+- `nextval` beside `unnest`, and `(SELECT lastval())` in a multi-row `VALUES` with a serial column, differ from PostgreSQL.
+- A term such as `6 / s.x > (SELECT 1)` in the condition of a `MERGE` can fail for an unmatched row. A correlated subquery `IN` 300 computed items fails with 53200.
