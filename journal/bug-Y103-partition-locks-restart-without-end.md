@@ -4,7 +4,7 @@ Found by a model-run test, on a queue without a primary key whose consecutive jo
 
 **Cause.** Only a conflict on a key led to the exclusion of [J102](bug-J102-queue-worker-starves.md). A conflict on a partition relied on the inherited lock, which a wait for another partition releases.
 
-**Fix.** That of [Y102](bug-Y102-nowait-restarts-without-end.md). The tester's query takes 2.6 s, where PostgreSQL takes 0.5 s: it needs one run for each partition that the other worker visits.
+**Fix.** That of [Y102](bug-Y102-nowait-restarts-without-end.md). The reported query takes 2.6 s, where PostgreSQL takes 0.5 s: it needs one run for each partition that the other worker visits.
 
 **Cost.** That of J102, now also for these statements.
 
