@@ -18,6 +18,8 @@ struct ErrorSubject {
   std::string table;
   std::string column;
   std::string constraint;
+  /// The domain that has the constraint. `schema` is then that of the domain.
+  std::string data_type;
 };
 
 struct Error {
