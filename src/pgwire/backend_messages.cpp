@@ -213,6 +213,7 @@ void append_report(std::string& output, char type, std::string_view severity,
     if (!subject->schema.empty()) write_field('s', subject->schema);
     if (!subject->table.empty()) write_field('t', subject->table);
     if (!subject->column.empty()) write_field('c', subject->column);
+    if (!subject->data_type.empty()) write_field('d', subject->data_type);
     if (!subject->constraint.empty()) write_field('n', subject->constraint);
   }
   // The JDBC driver prepares a statement again only if the error names this PostgreSQL routine.

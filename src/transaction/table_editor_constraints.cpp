@@ -47,7 +47,8 @@ Task<Status> insert_batches(RowChanges& changes, const TableEditor::RowConversio
 }  // namespace
 
 Status TableEditor::add_table_subject(Status status) const {
-  if (status || !status.error().subject) return status;
+  if (status || !status.error().subject || !status.error().subject->data_type.empty())
+    return status;
   const ErrorSubject subject = *status.error().subject;
   return add_subject(std::unexpected(std::move(status).error()),
                      {entry_.name.schema, entry_.name.name, subject.column, subject.constraint});

@@ -109,10 +109,25 @@ def test_metadata_has_domain_constraints_and_referenced_tables(system):
         assert admin.execute(tables).fetchone() == (1,)
 
 
-@pytest.mark.xfail(reason="Y204: no field of the data type", raises=AssertionError, strict=True)
 def test_domain_violation_names_the_data_type(cluster):
     with cluster.connect() as admin:
-        admin.execute("CREATE DOMAIN negative AS int CHECK (VALUE < 0)")
-        with pytest.raises(psycopg.errors.CheckViolation) as raised:
-            admin.execute("SELECT 1::negative")
-        assert raised.value.diag.datatype_name == "negative"
+        admin.execute("CREATE SCHEMA types")
+        admin.execute(
+            "CREATE DOMAIN types.negative AS int NOT NULL CONSTRAINT is_negative CHECK (VALUE < 0)"
+        )
+        admin.execute("CREATE TABLE refunds (id int PRIMARY KEY, amount types.negative, fee int)")
+        admin.execute("INSERT INTO refunds VALUES (1, -1, 1)")
+        for statement, constraint_name in [
+            ("SELECT 1::types.negative", "is_negative"),
+            ("SELECT NULL::types.negative", None),
+            ("INSERT INTO refunds VALUES (2, 1, 1)", "is_negative"),
+            ("INSERT INTO refunds (id) VALUES (2)", None),
+            ("INSERT INTO refunds VALUES (1, 1, 1) ON CONFLICT DO NOTHING", "is_negative"),
+            ("UPDATE refunds SET amount = fee", "is_negative"),
+            ("ALTER TABLE refunds ALTER fee TYPE types.negative", "is_negative"),
+        ]:
+            with pytest.raises(psycopg.errors.IntegrityError) as raised:
+                admin.execute(statement)
+            fields = raised.value.diag
+            assert (fields.schema_name, fields.datatype_name) == ("types", "negative"), statement
+            assert (fields.table_name, fields.constraint_name) == (None, constraint_name), statement

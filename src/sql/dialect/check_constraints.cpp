@@ -272,22 +272,28 @@ std::string format_check(const TableDefinition& table, const CheckDefinition& ch
 
 std::vector<RowCheck> list_row_checks(std::string_view table_name, const TableDefinition& table) {
   std::vector<RowCheck> checks;
-  const auto add_check = [&](const CheckDefinition& check, std::unexpected<Error> error) {
-    checks.push_back({format_check(table, check),
-                      add_subject(std::move(error), {.constraint = check.name}).error()});
+  const auto add_check = [&](const CheckDefinition& check, std::unexpected<Error> error,
+                             const QualifiedName& domain = {}) {
+    checks.push_back(
+        {format_check(table, check),
+         add_subject(std::move(error),
+                     {.schema = domain.schema, .constraint = check.name, .data_type = domain.name})
+             .error()});
   };
   for (const ColumnDefinition& column : table.columns) {
     for (const UserType* domain = column.domain; domain != nullptr; domain = domain->base->domain) {
-      const std::string& name = column.domain->name.name;
+      const QualifiedName& name = column.domain->name;
       if (!domain->base->is_nullable)
-        add_check(
-            {"", "$1 IS NOT NULL", {column.id}},
-            make_error(ErrorCode::kNotNullViolation, "domain {} does not allow null values", name));
+        add_check({"", "$1 IS NOT NULL", {column.id}},
+                  make_error(ErrorCode::kNotNullViolation, "domain {} does not allow null values",
+                             name.name),
+                  name);
       for (const CheckDefinition& check : domain->checks) {
-        add_check(
-            {check.name, check.expression, {column.id}},
-            make_error(ErrorCode::kCheckViolation,
-                       "value for domain {} violates check constraint \"{}\"", name, check.name));
+        add_check({check.name, check.expression, {column.id}},
+                  make_error(ErrorCode::kCheckViolation,
+                             "value for domain {} violates check constraint \"{}\"", name.name,
+                             check.name),
+                  name);
       }
     }
   }

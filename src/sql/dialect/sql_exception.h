@@ -2,6 +2,7 @@
 
 #include <exception>
 #include <string>
+#include <string_view>
 #include <type_traits>
 #include <utility>
 
@@ -23,13 +24,16 @@ class SqlException final : public std::exception {
   static constexpr const char* kCodeKey = "fenceline_code";
   static constexpr const char* kDetailKey = "fenceline_detail";
   static constexpr const char* kPositionKey = "fenceline_position";
-  static constexpr const char* kColumnKey = "fenceline_column";
-  static constexpr const char* kConstraintKey = "fenceline_constraint";
+  static constexpr const char* kSubjectKey = "fenceline_subject";
 
  private:
   Error error_;
   std::string json_;
 };
+
+/// The subject of `error` as one text, which can pass through generated SQL and through DuckDB.
+std::string encode_error_subject(const Error& error);
+ErrorSubject decode_error_subject(std::string_view text);
 
 /// Throws a `SqlException`.
 [[noreturn]] void throw_error(const Error& error);

@@ -86,8 +86,8 @@ Error translate_exception(const duckdb::ErrorData& exception) {
     return {static_cast<ErrorCode>(std::stoi(fields.at(SqlException::kCodeKey))), message,
             fields.at(SqlException::kDetailKey),
             static_cast<std::uint32_t>(std::stoul(fields.at(SqlException::kPositionKey))),
-            std::make_shared<const ErrorSubject>("", "", fields.at(SqlException::kColumnKey),
-                                                 fields.at(SqlException::kConstraintKey))};
+            std::make_shared<const ErrorSubject>(
+                decode_error_subject(fields.at(SqlException::kSubjectKey)))};
   }
   const auto* known = std::ranges::find_if(
       kKnownMessages, [&](const KnownMessage& entry) { return message.contains(entry.fragment); });

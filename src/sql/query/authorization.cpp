@@ -91,8 +91,8 @@ Status redact_column_values(const StatementContext& context, const TableName& na
   // A referential action has already named the table that it changed.
   if (status.error().subject && !status.error().subject->table.empty()) return status;
   const TableEntry* entry = find_table(context, name);
-  if (entry != nullptr) {
-    ErrorSubject subject = status.error().subject ? *status.error().subject : ErrorSubject();
+  ErrorSubject subject = status.error().subject ? *status.error().subject : ErrorSubject();
+  if (entry != nullptr && subject.data_type.empty()) {
     subject.schema = entry->name.schema;
     subject.table = entry->name.name;
     status.error().subject = std::make_shared<const ErrorSubject>(std::move(subject));

@@ -44,7 +44,7 @@ Bound check_domain_value(Binder& binder, Bound value, const UserType& domain) {
           {bind_condition(syntax, scope, Clause::kWhere, "CHECK"),
            binder.create_constant(kIntegerType, std::int64_t{std::to_underlying(check.error.code)}),
            binder.create_constant(kTextType, check.error.message),
-           binder.create_constant(kTextType, check.error.subject->constraint)});
+           binder.create_constant(kTextType, encode_error_subject(check.error))});
       branches.insert(branches.end(), {is_violated, binder.create_constant(operand->type, Null())});
     }
     branches.push_back(operand);

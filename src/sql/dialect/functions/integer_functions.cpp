@@ -92,15 +92,14 @@ void add_integer_functions(FunctionRegistry& registry) {
     return step;
   });
   // Returns `value`, or throws the error `code` if it is less than `minimum`.
-  registry.add_internal("pg_check_minimum", [](std::int64_t value, std::int64_t minimum,
-                                               std::int32_t code, std::string_view message,
-                                               std::string_view column,
-                                               std::string_view constraint) {
-    if (value >= minimum) return value;
-    throw_error(add_subject(make_error(static_cast<ErrorCode>(code), "{}", message),
-                            {.column = std::string(column), .constraint = std::string(constraint)})
-                    .error());
-  });
+  registry.add_internal(
+      "pg_check_minimum", [](std::int64_t value, std::int64_t minimum, std::int32_t code,
+                             std::string_view message, std::string_view subject) {
+        if (value >= minimum) return value;
+        throw_error(add_subject(make_error(static_cast<ErrorCode>(code), "{}", message),
+                                decode_error_subject(subject))
+                        .error());
+      });
   // A condition that the optimizer cannot remove.
   registry.add_internal("pg_opaque_true", [] { return true; });
   registry.kernels.back().stability = Stability::kVolatile;

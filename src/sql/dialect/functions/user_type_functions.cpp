@@ -35,10 +35,10 @@ struct SqlTraits<EnumLabels> : StringTraits<TypeId::kText> {
 void add_user_type_functions(FunctionRegistry& registry) {
   // Throws if `holds` is false, and otherwise returns false.
   registry.add(".check_domain", [](bool holds, std::int32_t code, std::string_view message,
-                                   std::string_view constraint) {
+                                   std::string_view subject) {
     if (holds) return false;
     throw_error(add_subject(make_error(static_cast<ErrorCode>(code), "{}", message),
-                            {.constraint = std::string(constraint)})
+                            decode_error_subject(subject))
                     .error());
   });
   registry.add_internal("pg_enum_input", [](std::string_view label, const EnumLabels& labels,

@@ -85,10 +85,9 @@ TypedSql make_numeric_constant(std::string_view text) {
 }
 
 std::string make_minimum_check(const TypedSql& value, int minimum, const Error& error) {
-  const ErrorSubject subject = error.subject ? *error.subject : ErrorSubject();
-  return fmt::format("pg_check_minimum({}, {}, {}, {}, {}, {})", value.sql, minimum,
+  return fmt::format("pg_check_minimum({}, {}, {}, {}, {})", value.sql, minimum,
                      std::to_underlying(error.code), quote_string(error.message),
-                     quote_string(subject.column), quote_string(subject.constraint));
+                     quote_string(encode_error_subject(error)));
 }
 
 DataType make_decimal_type(int precision, int scale) {
