@@ -126,9 +126,11 @@ class Server(Process):
         return path
 
     def preload_library(self, name, variables):
+        # The loader only warns about a missing library, so the test would run without its fault.
+        library_path = (BIN_DIRECTORY.parent / f"tests/lib{name}.so").resolve(strict=True)
         self.environment |= {
             **variables,
-            "LD_PRELOAD": str(BIN_DIRECTORY.parent / f"tests/lib{name}.so"),
+            "LD_PRELOAD": str(library_path),
             "ASAN_OPTIONS": f"{os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0",
         }
 
