@@ -51,10 +51,11 @@ ClientSocket::ClientSocket(TcpSocket socket) : socket_(std::move(socket)) {
 
 ClientSocket::~ClientSocket() = default;
 
-Task<Status> ClientSocket::start_tls(const TlsIdentity& identity, HandshakePool& pool) {
+Task<Status> ClientSocket::start_tls(const TlsIdentity& identity, HandshakePool& pool,
+                                     std::string source) {
   tls_ = std::make_unique<TlsStream>(socket_, identity.get_certificate());
   handshake_descriptor_ = socket_.native_handle();
-  const Status status = co_await tls_->perform_handshake(pool);
+  const Status status = co_await tls_->perform_handshake(pool, std::move(source));
   handshake_descriptor_.reset();
   co_return status;
 }

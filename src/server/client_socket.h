@@ -40,7 +40,8 @@ class ClientSocket {
     output_memory_.set_account(account);
   }
 
-  Task<Status> start_tls(const TlsIdentity& identity, HandshakePool& pool);
+  /// `source` is that of `HandshakeQueue`.
+  Task<Status> start_tls(const TlsIdentity& identity, HandshakePool& pool, std::string source = "");
   bool has_tls() const { return tls_ != nullptr; }
   /// That of the certificate which this connection received. Empty without TLS.
   std::string get_channel_binding() const;

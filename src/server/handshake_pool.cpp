@@ -34,10 +34,10 @@ HandshakePool::HandshakePool(std::size_t thread_count, std::size_t queue_capacit
       loop_("tls", thread_count, kNiceness) {}
 
 Task<Status> HandshakePool::run_step(HandshakePhase phase, std::function<bool()> is_connected,
-                                     std::function<void()> compute) {
+                                     std::function<void()> compute, std::string source) {
   const auto step = std::make_shared<Step>(std::move(is_connected), std::move(compute));
   std::unique_lock lock(mutex_);
-  const auto [id, evicted_step] = queue_.add_step(step, phase);
+  const auto [id, evicted_step] = queue_.add_step(step, phase, source);
   publish_queue_size();
   if (idle_thread_count_ > 0) {
     --idle_thread_count_;

@@ -19,7 +19,7 @@ class HandshakePool {
   /// be thread-safe. Errors, without a call of `compute`: kConnectionFailure if the step is
   /// evicted, or if `is_connected` becomes false.
   Task<Status> run_step(HandshakePhase phase, std::function<bool()> is_connected,
-                        std::function<void()> compute);
+                        std::function<void()> compute, std::string source = "");
 
  private:
   struct Step;

@@ -83,7 +83,11 @@ struct HttpService {
   }
 
   Task<Status> serve_request(ClientSocket& socket) const {
-    if (tls != nullptr) CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, handshake_pool));
+    if (tls != nullptr) {
+      // The health checks of a load balancer then precede an overload from another address.
+      const std::string source = socket.get_remote_endpoint().address().to_string();
+      CO_RETURN_IF_ERROR(co_await socket.start_tls(*tls, handshake_pool, source));
+    }
     http::request_parser<http::empty_body> parser;
     while (!parser.is_header_done()) {
       CO_RETURN_IF_ERROR(co_await socket.receive());

@@ -56,7 +56,7 @@ HandshakePhase TlsStream::get_handshake_phase() const {
   return has_signed ? HandshakePhase::kAfterSignature : HandshakePhase::kBeforeSignature;
 }
 
-Task<Status> TlsStream::perform_handshake(HandshakePool& pool) {
+Task<Status> TlsStream::perform_handshake(HandshakePool& pool, std::string source) {
   int code = SSL_ERROR_WANT_READ;
   const auto compute = [&] { code = run_operation(SSL_accept); };
   while (code != SSL_ERROR_NONE) {
@@ -66,7 +66,7 @@ Task<Status> TlsStream::perform_handshake(HandshakePool& pool) {
     const auto is_connected = [phase, descriptor = socket_.native_handle()] {
       return phase == HandshakePhase::kAfterSignature || !has_peer_closed(descriptor);
     };
-    CO_RETURN_IF_ERROR(co_await pool.run_step(phase, is_connected, compute));
+    CO_RETURN_IF_ERROR(co_await pool.run_step(phase, is_connected, compute, source));
   }
   co_return Status();
 }

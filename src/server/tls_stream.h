@@ -22,7 +22,7 @@ class TlsStream {
 
   const TlsCertificate& get_certificate() const { return certificate_; }
 
-  Task<Status> perform_handshake(HandshakePool& pool);
+  Task<Status> perform_handshake(HandshakePool& pool, std::string source);
   /// Returns at least one byte. Errors: kTimeout at `deadline`, after which the stream stays
   /// usable.
   Task<Result<std::size_t>> read_bytes(std::span<char> buffer, Deadline deadline);

@@ -34,6 +34,32 @@ TEST(HandshakeQueue, evicts_the_oldest_step_without_a_signature) {
   EXPECT_EQ(take_all_steps(queue), "Xc");
 }
 
+TEST(HandshakeQueue, serves_the_source_with_the_fewest_steps_first) {
+  HandshakeQueue<char> queue(9);
+  for (const char step : std::string_view("aXbYcde"))
+    std::ignore = queue.add_step(step, kBeforeSignature, step < 'a' ? "balancer" : "overload");
+  EXPECT_EQ(take_all_steps(queue), "YXedcba");
+}
+
+TEST(HandshakeQueue, evicts_a_step_of_the_source_with_the_most) {
+  HandshakeQueue<char> queue(3);
+  std::ignore = queue.add_step('X', kBeforeSignature, "balancer");
+  std::ignore = queue.add_step('a', kBeforeSignature, "overload");
+  const auto id = queue.add_step('b', kBeforeSignature, "overload").id;
+  EXPECT_EQ(queue.add_step('c', kBeforeSignature, "overload").evicted_step, 'a');
+  EXPECT_TRUE(queue.remove_step(id));
+  EXPECT_EQ(queue.get_size(), 2U);
+  EXPECT_EQ(take_all_steps(queue), "cX");
+}
+
+TEST(HandshakeQueue, serves_the_newest_and_evicts_the_oldest_of_equal_sources) {
+  HandshakeQueue<char> queue(3);
+  for (const char step : std::string_view("bda"))
+    std::ignore = queue.add_step(step, kBeforeSignature, std::string(1, step));
+  EXPECT_EQ(queue.add_step('c', kBeforeSignature, "c").evicted_step, 'b');
+  EXPECT_EQ(take_all_steps(queue), "cad");
+}
+
 /// A tick is the time of one signature. Each client repeats its attempt after a timeout.
 TEST(HandshakeQueue, admits_a_reconnect_storm_at_the_rate_of_signatures) {
   constexpr int kClientCount = 9000;
