@@ -15,3 +15,7 @@ now puts into the partition first, and that the exchange moves to the table `sta
 No lookup failed in those runs. The final test passed 20 of 20 runs on the unchanged programs, with a load average of 70 on 32 cores.
 
 **Cost.** None.
+
+**Determinism.** A stall of 100 ms of the machine or of a survivor still failed the test. Its replicas now read a monotonic clock that the test drives (`tests/support/driven_clock.py`).
+It follows real time, but advances by at most 5 ms until each survivor has answered a query, on the thread that also answers its peers. The timeouts and assertions are unchanged.
+A longer probe timeout was rejected, because a frozen replica would then never be bypassed. A single disk read that stalls for 100 ms can still cause a store read.

@@ -5,6 +5,8 @@ import signal
 from pathlib import PurePosixPath
 
 import pytest
+from support.cluster import ENVIRONMENT
+from support.driven_clock import DrivenClock
 from support.server import fetch_metrics
 from support.waiting import wait_until
 
@@ -26,7 +28,28 @@ EXCHANGE = "ALTER TABLE lines EXCHANGE PARTITION first WITH TABLE staging"
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(replicas=len(REPLICAS))
+    return prepare_cluster(start_cluster(replicas=len(REPLICAS)))
+
+
+@pytest.fixture
+def replica_clock(tmp_path):
+    with DrivenClock(tmp_path / "clock") as clock:
+        yield clock
+
+
+@pytest.fixture
+def driven_cluster(replica_clock, start_cluster, monkeypatch):
+    """Each replica reads `replica_clock`, and answers its clients and its peers on one thread."""
+    cluster = start_cluster(replicas=0, io_thread_count=1)
+    with monkeypatch.context() as patch:
+        for name, value in replica_clock.environment.items():
+            patch.setitem(ENVIRONMENT, name, value)
+        cluster.run_command("add-replica", f"--count={len(REPLICAS)}")
+    cluster.update_addresses()
+    return prepare_cluster(cluster)
+
+
+def prepare_cluster(cluster):
     with cluster.connect() as primary:
         primary.execute(CREATE_TABLES)
     wait_until(lambda: sum_metric(cluster, "fenceline_cache_members") == len(REPLICAS) ** 2)
@@ -123,9 +146,14 @@ def test_frozen_provisional_owner_delays_no_change(cluster):
             cluster.send_signal(REPLICAS[2], signal.SIGCONT)
 
 
-@pytest.mark.uninstrumented("a replica that does not answer within 100 ms is bypassed")
+@pytest.mark.uninstrumented("the runtime of a sanitizer must be the first preloaded library")
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "freeze"])
-def test_lost_replica_causes_no_store_reads_of_exchanged_data(cluster, signal_number):
+def test_lost_replica_causes_no_store_reads_of_exchanged_data(
+    driven_cluster, replica_clock, signal_number
+):
+    """A replica that is silent for 100 ms is bypassed. On `replica_clock`, only the lost one is."""
+    cluster = driven_cluster
+    replica_clock.follow_servers(cluster.dsns[name] for name in REPLICAS)
     make_partition_resident(cluster)
     # The exchange moves these to the table `staging`, whose owners may load them from the store.
     replaced_keys = list_data_keys(cluster)
@@ -139,6 +167,7 @@ def test_lost_replica_causes_no_store_reads_of_exchanged_data(cluster, signal_nu
             key: cluster.store.add_fault("disconnect", key=key, access_key="replica*")
             for key in list_data_keys(cluster) - replaced_keys
         }
+        replica_clock.follow_servers(cluster.dsns[name] for name in survivors)
         cluster.send_signal(lost, signal_number)
         try:
             primary.execute(f"{EXCHANGE}; COMMIT")
@@ -147,6 +176,7 @@ def test_lost_replica_causes_no_store_reads_of_exchanged_data(cluster, signal_nu
             check_lookups(cluster, primary, survivors)
             assert not [key for key in denials if cluster.store.get_fault(denials[key])["injected"]]
         finally:
+            replica_clock.follow_servers([])
             if signal_number == signal.SIGSTOP:
                 cluster.send_signal(lost, signal.SIGCONT)
 

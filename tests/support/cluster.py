@@ -121,6 +121,9 @@ class Cluster:
 
     def start(self):
         self.run_command("up", *self.store_arguments, *self.up_arguments)
+        self.update_addresses()
+
+    def update_addresses(self):
         status = self.get_status()
         self.primary_dsn = status["primary_dsn"]
         self.dsns = {node["name"]: node["dsn"] for node in status["nodes"]}
