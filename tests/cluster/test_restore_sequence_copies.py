@@ -265,3 +265,40 @@ def test_restore_ignores_special_rows_at_or_beyond_the_limit(
     writer.execute(f"SELECT setval('notes_id_seq', {2 if limit > 0 else -2})")
     writer.execute(f"RESTORE TABLE notes {past} INTO clone; RESTORE TABLE notes {past}")
     assert fetch_value(writer, INSERT.format("notes")) == next_id
+
+
+@pytest.mark.parametrize("is_set_later", [False, True])
+@pytest.mark.parametrize("is_dropped", [False, True])
+@pytest.mark.parametrize(("type_name", "limit"), [("serial", 2**31 - 1), ("bigserial", 2**63 - 1)])
+def test_copy_ignores_an_uncorrected_setval_to_the_limit(
+    writer, type_name, limit, is_dropped, is_set_later
+):
+    writer.execute(f"CREATE TABLE notes (id {type_name})")
+    past = commit(writer, "INSERT INTO notes VALUES (DEFAULT), (700)")
+    writer.execute(f"SELECT setval('notes_id_seq', {limit})")
+    if not is_set_later:
+        past = commit(writer, "COMMENT ON TABLE notes IS 'restored'")
+    if is_dropped:
+        writer.execute("DROP TABLE notes")
+    writer.execute(f"RESTORE TABLE notes {past} {'' if is_dropped else 'INTO clone'}")
+    assert fetch_value(writer, INSERT.format("notes" if is_dropped else "clone")) == 701
+
+
+@pytest.mark.parametrize(
+    ("script", "table"),
+    [
+        ("ALTER SEQUENCE notes_id_seq RESTART; RESTORE TABLE notes {}", "notes"),
+        ("TRUNCATE notes RESTART IDENTITY; RESTORE TABLE notes {}", "notes"),
+        ("SELECT setval('notes_id_seq', 1); RESTORE TABLE notes {}", "notes"),
+        ("DROP TABLE notes; RESTORE TABLE notes {}", "notes"),
+        ("RESTORE TABLE notes {} INTO clone", "clone"),
+    ],
+    ids=["restart", "truncate", "setval", "drop", "clone"],
+)
+def test_restore_skips_the_values_after_an_uncommitted_restart(writer, script, table):
+    past = commit(writer, f"CREATE TABLE notes (id serial); {INSERT.format('notes')}")
+    with writer.transaction():
+        writer.execute("ALTER SEQUENCE notes_id_seq RESTART 1000")
+        assert fetch_value(writer, INSERT.format("notes")) == 1000
+        writer.execute(script.format(past))
+    assert fetch_value(writer, INSERT.format(table)) > 1000

@@ -10,6 +10,7 @@
 #include "sql/dialect/check_constraints.h"
 #include "sql/query/lexer.h"
 #include "sql/query/name_resolution.h"
+#include "sql/query/replaced_counters.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/system_definition.h"
 #include "transaction/transaction.h"
@@ -54,6 +55,21 @@ Task<Result<std::optional<SequencePosition>>> find_column_position(
   const bool reaches_limit =
       position && last_position && get_next_value(sequence, *position) == last_position->value;
   co_return reaches_limit ? last_position : position;
+}
+
+/// Returns the counters that the open transaction has given the sequence `id`.
+std::vector<SequenceDefinition> list_uncommitted_counters(const StatementContext& context,
+                                                          TableId id) {
+  std::vector<SequenceDefinition> definitions =
+      context.sequences->get_replaced_counters()->list_counters(id);
+  const auto& tables = context.transaction->get_write_set().get_tables();
+  const auto table = tables.find(id);
+  if (table == tables.end()) return definitions;
+  if (const std::optional<TableState>& state = table->second.current) {
+    if (const auto& sequence = state->version->definition->sequence)
+      definitions.push_back(*sequence);
+  }
+  return definitions;
 }
 
 }  // namespace
@@ -163,13 +179,20 @@ Task<Result<std::map<std::string, SequenceDefinition>>> SequenceHistory::load_co
     }
     // A copy is newer than its original.
     std::shared_ptr<const TableDefinition> original;
+    std::set<TableId> ids{source.id};
     for (const TableEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const auto version,
                           co_await context.catalog->load_table(entry, context.interruption.get()));
       const TableDefinition& relation = *version->definition;
       if (entry.id == source.id) original = version->definition;
-      if (relation.sequence && original && is_trusted_copy(context, relation, *original))
-        counters.emplace(relation.sequence->counter_id, *relation.sequence);
+      if (!relation.sequence || !original || !is_trusted_copy(context, relation, *original))
+        continue;
+      counters.emplace(relation.sequence->counter_id, *relation.sequence);
+      ids.insert(entry.id);
+    }
+    for (const TableId id : ids) {
+      for (const SequenceDefinition& sequence : list_uncommitted_counters(context, id))
+        counters.emplace(sequence.counter_id, sequence);
     }
   }
   co_return counters;
@@ -214,8 +237,10 @@ Task<Status> SequenceHistory::add_earlier_positions(const StatementContext& cont
 
 Task<Result<std::optional<Int128>>> SequenceHistory::find_unused_value(
     const StatementContext& context, const SequenceDefinition& target,
-    std::span<const TableEntry> sources) const {
-  CO_ASSIGN_OR_RETURN(const auto counters, co_await load_counters(context, sources));
+    std::span<const TableEntry> sources, TargetCounter target_counter) const {
+  CO_ASSIGN_OR_RETURN(auto counters, co_await load_counters(context, sources));
+  const bool is_copied = target_counter == TargetCounter::kCopied;
+  if (is_copied) counters.emplace(target.counter_id, target);
   std::vector<std::optional<SequencePosition>> positions;
   const std::vector<const ColumnDefinition*> columns = list_past_columns(context, sources);
   bool has_ignored_position = false;
@@ -223,7 +248,7 @@ Task<Result<std::optional<Int128>>> SequenceHistory::find_unused_value(
     std::deque<FormerPosition> former_positions;
     for (auto [entry, end] = former_positions_.equal_range(counter_id); entry != end; ++entry)
       former_positions.push_back(entry->second);
-    if (counter_id != target.counter_id) {
+    if (is_copied || counter_id != target.counter_id) {
       CO_ASSIGN_OR_RETURN(const auto position,
                           accept_lost_position(co_await read_counter(context, sequence)));
       const auto set_position = set_positions_.find(counter_id);

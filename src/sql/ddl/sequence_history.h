@@ -15,6 +15,8 @@ namespace fenceline::ddl {
 /// their positions since a former snapshot.
 class SequenceHistory {
  public:
+  enum class TargetCounter : std::uint8_t { kKept, kCopied };
+
   /// Reads the commits after `past_snapshot` for `sequences`. `past` is the restored table. Both
   /// must outlive the result.
   static Task<Result<SequenceHistory>> load_changes(const StatementContext& context,
@@ -23,12 +25,13 @@ class SequenceHistory {
                                                     std::span<const TableEntry> sequences);
 
   /// Returns the first value of `target` after all that `sources` have returned, and the dropped
-  /// sequences that have taken the name of a dropped source. It ignores the present position of the
-  /// counter of `target`, and returns nothing if there is no other. The value can exceed the limit
-  /// of `target`.
+  /// sequences that have taken the name of a dropped source. With `kKept`, it ignores the present
+  /// position of the counter of `target`. Returns nothing if there is no position. The value can
+  /// exceed the limit of `target`.
   Task<Result<std::optional<Int128>>> find_unused_value(const StatementContext& context,
                                                         const SequenceDefinition& target,
-                                                        std::span<const TableEntry> sources) const;
+                                                        std::span<const TableEntry> sources,
+                                                        TargetCounter target_counter) const;
 
   /// Returns the last counter of one of `sources`, if its position is lost. No value is known to
   /// follow that source, so `find_unused_value` ignores it.

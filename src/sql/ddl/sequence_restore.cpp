@@ -82,7 +82,8 @@ Task<Result<std::optional<RestartPosition>>> find_restart_value(
         sources.back().name.name);
   }
   CO_ASSIGN_OR_RETURN(const auto value,
-                      co_await history.find_unused_value(context, sequence, sources));
+                      co_await history.find_unused_value(context, sequence, sources,
+                                                         SequenceHistory::TargetCounter::kKept));
   if (!value) co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(const auto position,
                       accept_lost_position(co_await read_position(context, sequence)));
@@ -418,13 +419,11 @@ class SequenceRestore {
                           co_await table_.reserve_name("", sequence.column->name, "seq"));
     }
     SequenceDefinition copy = get_sequence(sequence.relation);
-    CO_ASSIGN_OR_RETURN(const auto position,
-                        accept_lost_position(co_await read_counter(context_, copy)));
     const std::vector<TableEntry> sources = list_sources(sequence);
     CO_ASSIGN_OR_RETURN(const auto unused_value,
-                        co_await history.find_unused_value(context_, copy, sources));
-    Int128 value = get_next_value(copy, position.value_or(SequencePosition{copy.first_value}));
-    if (unused_value && precedes_value(copy, value, *unused_value)) value = *unused_value;
+                        co_await history.find_unused_value(
+                            context_, copy, sources, SequenceHistory::TargetCounter::kCopied));
+    const Int128 value = unused_value.value_or(copy.first_value);
     CO_ASSIGN_OR_RETURN(auto lost_id, co_await history.find_lost_past_counter(context_, sources));
     if (!lost_id) {
       CO_ASSIGN_OR_RETURN(lost_id, co_await history.find_lost_counter(context_, sources));

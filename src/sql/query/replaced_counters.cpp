@@ -65,6 +65,18 @@ void ReplacedCounters::apply_replacements(NamedSequence& sequence) const {
   }
 }
 
+std::vector<SequenceDefinition> ReplacedCounters::list_counters(TableId id) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<SequenceDefinition> definitions;
+  const auto entry = replacements_.find(id);
+  if (entry == replacements_.end()) return definitions;
+  for (const Replacement& replacement : entry->second) {
+    definitions.push_back(replacement.definition);
+    definitions.emplace_back(replacement.definition).counter_id = replacement.former_id;
+  }
+  return definitions;
+}
+
 void ReplacedCounters::store_replacements(Transaction& transaction) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [id, replacements] : replacements_) {

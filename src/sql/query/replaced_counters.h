@@ -33,6 +33,10 @@ class ReplacedCounters {
   /// Updates a definition that a running statement or a cursor has read before a replacement.
   void apply_replacements(NamedSequence& sequence) const;
 
+  /// Returns a definition for each counter that the sequence `id` has had in this transaction since
+  /// just before its first replacement. A counter can occur twice; the first is then exact.
+  std::vector<SequenceDefinition> list_counters(TableId id) const;
+
   /// These two are for the session's thread. The first stores the results of `replace_counter` in
   /// `transaction`. The second follows a rollback to a savepoint, and stores again those whose
   /// ALTER SEQUENCE precedes it.
