@@ -5,11 +5,11 @@ that prepares and describes the statement again. No value is wrong.
 
 **Cause.** The pooler never repeats the Parse, and a named statement keeps the types that its client knows ([T102](bug-T102-jdbc-retry-declares-old-type.md)).
 
-**Fix.** A Describe of an outdated named statement returns the current types, if no type that this process has so described for the parameter has values of the same size.
+**Fix.** A Describe of an outdated named statement returns the current types, if no type that the parameter has had in this process has values of the same size.
 The pooler's other clients still encode the former ones, and Bind tells them apart by that size. An old client gets one 0A000, describes again, and continues.
 This covers `integer` to `bigint` or `numeric`, `date` to `timestamp`, and `varchar` to `text`.
 
-**Failed attempt.** Describing every new type, and refusing ambiguous values only at Bind, caused [Y601](bug-Y601-reverted-type-change.md).
+**Failed attempt.** Describing every new type, and refusing ambiguous values only at Bind, caused [Y601](bug-Y601-reverted-type-change.md). Recording only the types of such a Describe caused [Z901](bug-Z901-type-between-two-migrations.md).
 
 **Rejected.** Ending the server connection would let the other clients' values be misread on the next one. Converting from the former type, as PostgreSQL does, truncates a `timestamp` to a `date`.
 

@@ -383,6 +383,7 @@ Status QueryHandler::add_statement(const ParseMessage& message,
   }
   const std::string_view name = message.statement_name;
   activity_.show_statement(statement->label);
+  if (!name.empty()) record_parsed_types(*statement);
   RETURN_IF_ERROR(session_.add_statement(name, std::move(statement)));
   constexpr std::size_t kMaxBlockStatementCount = 10'000;
   if (!name.empty() && session_.get_transaction_status() != TransactionStatus::kIdle &&
@@ -407,8 +408,8 @@ EagerTask QueryHandler::bind_portal(std::string_view body) {
   const StatementDescription* description = descriptions_.find_description(statement->sql);
   Binding binding{std::move(message), std::move(statement), description,
                   body.size() > kMaxInlineMessageSize};
-  if (!binding.is_long && !binding.needs_current_types()) {
-    RETURN_IF_ERROR(binding.check_types(*binding.statement));
+  if (!binding.is_long && !binding.needs_current_types() &&
+      binding.check_types(*binding.statement)) {
     Result<std::vector<Value>> parameters = read_parameters(binding, *binding.statement);
     if (const auto portal =
             parameters ? session_.try_bind(*binding.statement, *parameters) : nullptr)
@@ -435,7 +436,10 @@ Task<Status> QueryHandler::complete_binding(Binding binding) {
       CO_ASSIGN_OR_RETURN(
           current, co_await prepare_with_current_types(session_, *statement, binding.description));
     }
-    CO_RETURN_IF_ERROR(binding.check_types(*current));
+    // The client may know a change that `statement` has not met yet.
+    const Status type_status = binding.check_types(*current);
+    if (!type_status && !infers_types) continue;
+    CO_RETURN_IF_ERROR(type_status);
     const auto parse = [&] { return read_parameters(binding, *current); };
     Result<std::vector<Value>> parameters;
     if (binding.parameters && !infers_types) {

@@ -7,19 +7,20 @@
 #include <functional>
 #include <limits>
 #include <mutex>
-#include <utility>
+#include <ranges>
 
 #include "schema/binary_format.h"
 
 namespace fenceline {
 namespace {
 
-/// About 8 MiB.
-constexpr std::size_t kMaxFormatCount = 100'000;
+constexpr std::size_t kMaxRegistrySize = 8 << 20;
+/// The estimated size of a `Signature` without its elements, including its slot in the registry.
+constexpr std::size_t kSignatureOverhead = 128;
 
 struct BinaryFormat {
   explicit BinaryFormat(const DataType& type) : oid(get_binary_format_oid(type)) {
-    constexpr std::size_t kNumericHeaderSize = 8;
+    constexpr std::uint32_t kNumericHeaderSize = 8;
     if (type.is_array || oid != get_type_oid(type)) return;
     if (const int size = describe_type(type.id).size; size > 0) min_size = max_size = size;
     if (type.id == TypeId::kNumeric) min_size = kNumericHeaderSize;
@@ -32,15 +33,48 @@ struct BinaryFormat {
   friend bool operator==(const BinaryFormat&, const BinaryFormat&) = default;
 
   std::uint32_t oid;
-  std::size_t min_size = 0;
-  std::size_t max_size = std::numeric_limits<std::size_t>::max();
+  std::uint32_t min_size = 0;
+  std::uint32_t max_size = std::numeric_limits<std::uint32_t>::max();
 };
 
+/// The format of each parameter of a statement.
+using Signature = std::vector<BinaryFormat>;
+
+/// A statement has all its signatures here, or none. So nothing is added once it is full.
 struct Registry {
+  /// Returns false if `key` has no signatures afterwards.
+  bool add_signature(std::size_t key, const PreparedStatement& statement) {
+    Signature signature(statement.parameter_types.begin(), statement.parameter_types.end());
+    if (std::ranges::contains(find_signatures(key), signature)) return true;
+    if (memory_size >= kMaxRegistrySize) {
+      signatures.erase(key);
+      return false;
+    }
+    memory_size += kSignatureOverhead + signature.size() * sizeof(BinaryFormat);
+    signatures[key].push_back(std::move(signature));
+    return true;
+  }
+
+  std::span<const Signature> find_signatures(std::size_t key) const {
+    const auto entry = signatures.find(key);
+    return entry == signatures.end() ? std::span<const Signature>() : entry->second;
+  }
+
+  /// Whether parameter `index` of the statement `key` has had a format that satisfies `predicate`.
+  bool has_format(std::size_t key, std::size_t index, const auto& predicate) const {
+    return std::ranges::any_of(find_signatures(key), [&](const Signature& signature) {
+      return index < signature.size() && predicate(signature[index]);
+    });
+  }
+
+  bool has_confusable_format(std::size_t key, std::size_t index, const BinaryFormat& format) const {
+    return has_format(key, index, std::bind_front(&BinaryFormat::is_confusable_with, format));
+  }
+
   std::mutex mutex;
-  /// By `hash_parameter`.
-  absl::flat_hash_map<std::size_t, std::vector<BinaryFormat>> formats;
-  std::size_t format_count = 0;
+  /// By `hash_statement`.
+  absl::flat_hash_map<std::size_t, std::vector<Signature>> signatures;
+  std::size_t memory_size = 0;
 };
 
 Registry& get_registry() {
@@ -48,53 +82,62 @@ Registry& get_registry() {
   return registry;
 }
 
-std::size_t hash_parameter(std::size_t text_hash, std::size_t index) {
-  return absl::HashOf(text_hash, index);
+/// A pooler shares a statement between the clients that send the same text and declaration.
+std::size_t hash_statement(const PreparedStatement& statement) {
+  std::size_t hash = absl::HashOf(statement.sql);
+  for (const auto [index, type] : std::views::enumerate(statement.declared_types)) {
+    if (type.id != TypeId::kUnknown) hash = absl::HashOf(hash, index, get_type_oid(type));
+  }
+  return hash;
+}
+
+bool has_other_oid(const DataType& left, const DataType& right) {
+  return get_type_oid(left) != get_type_oid(right);
 }
 
 }  // namespace
 
-bool record_redescribed_types(const PreparedStatement& statement,
-                              const PreparedStatement& current) {
-  const std::size_t text_hash = absl::HashOf(statement.sql);
+void record_parsed_types(const PreparedStatement& statement) {
+  if (statement.declared_types == statement.parameter_types) return;
+  const std::size_t key = hash_statement(statement);
   Registry& registry = get_registry();
   const std::scoped_lock lock(registry.mutex);
-  std::vector<std::pair<std::size_t, std::vector<BinaryFormat>>> changes;
-  std::size_t format_count = registry.format_count;
-  for (std::size_t index = 0; index < statement.parameter_types.size(); ++index) {
-    const DataType& former_type = statement.parameter_types[index];
-    const DataType& current_type = current.parameter_types[index];
-    if (get_type_oid(former_type) == get_type_oid(current_type)) continue;
-    auto& [key, formats] = changes.emplace_back();
-    key = hash_parameter(text_hash, index);
-    if (const auto entry = registry.formats.find(key); entry != registry.formats.end())
-      formats = entry->second;
-    for (const BinaryFormat& format : {BinaryFormat(former_type), BinaryFormat(current_type)}) {
-      if (std::ranges::contains(formats, format)) continue;
-      const auto is_confusable = std::bind_front(&BinaryFormat::is_confusable_with, format);
-      if (std::ranges::any_of(formats, is_confusable) || ++format_count > kMaxFormatCount)
-        return false;
-      formats.push_back(format);
-    }
+  registry.add_signature(key, statement);
+}
+
+bool record_redescribed_types(const PreparedStatement& statement,
+                              const PreparedStatement& current) {
+  const std::size_t key = hash_statement(statement);
+  Registry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  // The statement can also come from PREPARE.
+  const bool is_recorded = registry.add_signature(key, statement);
+  bool is_outdated = false;
+  for (const auto [index, type] : std::views::enumerate(current.parameter_types)) {
+    if (!has_other_oid(statement.parameter_types[index], type)) continue;
+    if (!is_recorded || registry.has_confusable_format(key, index, BinaryFormat(type)))
+      return false;
+    is_outdated = true;
   }
-  for (auto& [key, formats] : changes) registry.formats[key] = std::move(formats);
-  registry.format_count = format_count;
-  return true;
+  return !is_outdated || registry.add_signature(key, current);
 }
 
 bool can_have_other_type(const PreparedStatement& statement, std::size_t index,
                          const DataType& current_type, std::size_t size) {
   const DataType& parsed_type = statement.parameter_types[index];
-  const bool is_outdated = get_type_oid(parsed_type) != get_type_oid(current_type);
+  const bool is_outdated = has_other_oid(parsed_type, current_type);
   const BinaryFormat current(current_type);
   if (!is_outdated && current.admits_size(size)) return false;
-  const std::size_t key = hash_parameter(absl::HashOf(statement.sql), index);
+  const std::size_t key = hash_statement(statement);
   Registry& registry = get_registry();
   const std::scoped_lock lock(registry.mutex);
-  const auto entry = registry.formats.find(key);
-  if (entry == registry.formats.end()) return is_outdated;
-  return !std::ranges::contains(entry->second, current) || !current.admits_size(size) ||
-         BinaryFormat(parsed_type).is_confusable_with(current);
+  if (!is_outdated) {
+    return registry.has_format(
+        key, index, [&](const BinaryFormat& format) { return format.admits_size(size); });
+  }
+  return !current.admits_size(size) || BinaryFormat(parsed_type).is_confusable_with(current) ||
+         !registry.has_format(key, index, std::bind_front(std::equal_to(), current)) ||
+         registry.has_confusable_format(key, index, current);
 }
 
 }  // namespace fenceline

@@ -237,6 +237,36 @@ def test_statement_that_is_described_again_refuses_a_value_of_a_former_size(
     assert fetch_column(migrator, "id") == []
 
 
+@pytest.mark.parametrize("is_redescribed_first", [False, True])
+@pytest.mark.parametrize("learned_type", ["bigint", "numeric"])
+def test_type_from_another_connection_is_not_read_as_a_later_type(
+    cluster, client, migrator, learned_type, is_redescribed_first
+):
+    sql = prepare_shared_insertion(client)
+    if is_redescribed_first:
+        migrator.execute("ALTER TABLE payments ALTER id TYPE float8")
+        client.pgconn.describe_prepared(b"shared")
+    migrator.execute(f"ALTER TABLE payments ALTER id TYPE {learned_type}")
+    with cluster.connect() as other:
+        other.pgconn.prepare(b"shared", sql)
+        assert other.pgconn.describe_prepared(b"shared").param_type(0) != INT4_OID
+    migrator.execute("ALTER TABLE payments ALTER id TYPE float8")
+    type_oid = client.pgconn.describe_prepared(b"shared").param_type(0)
+    assert insert_binary(client, (2).to_bytes(8)) == b"0A000"
+    assert type_oid == INT4_OID
+    assert fetch_column(migrator, "id") == []
+
+
+def test_type_from_another_connection_is_accepted_if_its_size_is_unique(cluster, client, migrator):
+    sql = prepare_shared_insertion(client)
+    migrator.execute("ALTER TABLE payments ALTER id TYPE bigint")
+    with cluster.connect() as other:
+        other.pgconn.prepare(b"shared", sql)
+        assert other.pgconn.describe_prepared(b"shared").param_type(0) == INT8_OID
+    assert insert_binary(client, (7).to_bytes(8)) is None
+    assert fetch_column(migrator, "id") == ["7"]
+
+
 @pytest.mark.parametrize("type_name", ["real", "text", "bigint", "numeric"])
 def test_reverted_migration_misreads_no_described_type(client, migrator, type_name):
     prepare_shared_insertion(client)
