@@ -11,6 +11,8 @@ constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kAcknowledgmentTimeout = std::chrono::seconds(8);
 /// With this much unread input, the receive window may be closed.
 constexpr std::size_t kMinBacklogSize = 32 << 10;
+/// A COPY that consumes no input is probed every 5 s.
+constexpr int kStalledCheckCount = 10;
 
 }  // namespace
 
@@ -32,14 +34,24 @@ void ClientMonitor::check_client() {
     session_.cancel();
     return;
   }
-  if (peer.unread_size >= kMinBacklogSize) {
-    // A closed window holds back the client's FIN, but a closed socket answers data with RST.
-    // The protocol allows ParameterStatus at any time, and this value is constant.
-    std::string probe;
-    pgwire::append_parameter_status(probe, "server_encoding", "UTF8");
-    socket_.send_in_background(std::move(probe));
-  }
+  if (peer.unread_size >= kMinBacklogSize) send_probe();
   schedule_check();
+}
+
+/// A closed window holds back the client's FIN, but a closed socket answers data with RST.
+void ClientMonitor::send_probe() {
+  std::string probe;
+  if (!stalled_check_count_) {
+    // The protocol allows ParameterStatus at any time, and this value is constant.
+    pgwire::append_parameter_status(probe, "server_encoding", "UTF8");
+  } else {
+    // During a COPY, lib/pq accepts only a notice, which clients show. A COPY that makes progress
+    // needs no probe, since it opens the window.
+    if (++*stalled_check_count_ < kStalledCheckCount) return;
+    stalled_check_count_ = 0;
+    pgwire::append_notice(probe, "DEBUG", "00000", "COPY is waiting, and reads no input");
+  }
+  socket_.send_in_background(std::move(probe));
 }
 
 }  // namespace fenceline

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 
 #include "server/client_socket.h"
 #include "sql/session/session.h"
@@ -21,10 +22,14 @@ class ClientMonitor {
   void start_checks() {
     if (!timer_) schedule_check();
   }
+  /// Called at the start of a COPY FROM, and whenever it has consumed input.
+  void record_copy_progress() { stalled_check_count_ = 0; }
+  void end_copy() { stalled_check_count_.reset(); }
 
  private:
   void schedule_check();
   void check_client();
+  void send_probe();
 
   ClientSocket& socket_;
   Session& session_;
@@ -32,6 +37,8 @@ class ClientMonitor {
   std::shared_ptr<ClientSocket::Timer> timer_;
   /// Whether the previous check found that the client had closed the connection.
   bool was_closed_ = false;
+  /// During a COPY FROM: the checks that found unread input since its last progress or probe.
+  std::optional<int> stalled_check_count_;
 };
 
 }  // namespace fenceline

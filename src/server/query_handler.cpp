@@ -650,6 +650,8 @@ Task<Status> QueryHandler::encode_and_send(const Portal& portal, const FormatCod
 
 Task<Status> QueryHandler::receive_copy_data(CopyTransfer& transfer) {
   activity_.record_copy_input();
+  monitor_.record_copy_progress();
+  const absl::Cleanup end_copy = [this] { monitor_.end_copy(); };
   const Interruption& interruption = session_.get_interruption();
   const Deadline deadline = get_transfer_deadline();
   while (true) {
@@ -665,6 +667,7 @@ Task<Status> QueryHandler::receive_copy_data(CopyTransfer& transfer) {
     if (frame.type == 'd') {
       for (std::size_t offset = 0; offset < frame.body.size(); offset += kCopyStepSize) {
         CO_RETURN_IF_ERROR(co_await transfer.write_data(frame.body.substr(offset, kCopyStepSize)));
+        monitor_.record_copy_progress();
         if (is_time_slice_over()) co_await yield_time_slice();
       }
     } else if (frame.type == 'c') {

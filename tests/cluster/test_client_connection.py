@@ -75,6 +75,24 @@ def test_closed_client_loses_its_locks_behind_a_full_receive_window(cluster):
     assert_rolled_back(cluster, "backlogged")
 
 
+def test_stalled_copy_sends_only_notices_and_detects_a_closed_client(cluster):
+    """Go's lib/pq ends the connection at a ParameterStatus during COPY FROM."""
+    with cluster.connect() as connection:
+        connection.execute(
+            "CREATE TABLE slow (memo text CHECK (pg_sleep(length(memo))::text IS NOT NULL))"
+        )
+    client = open_locking_client(cluster, "copying", "COPY slow FROM STDIN")
+    with contextlib.closing(client):
+        assert client.read_reply()[0] == b"G"
+        client.socket.settimeout(0.2)
+        with pytest.raises(TimeoutError):
+            while True:
+                client.send_messages([(b"d", b"x" * 1000 + b"\n")] * 1000)
+        client.socket.settimeout(60)
+        assert client.read_reply() == (b"N", b"00000")
+    assert_rolled_back(cluster, "copying")
+
+
 def test_vanished_clients_lose_their_locks_but_a_client_that_does_not_read_keeps_them(cluster):
     statements = {"running": LONG_SLEEP, "idle": "SELECT 1", "sending": ENDLESS_ROWS}
     with contextlib.ExitStack() as stack:
