@@ -99,6 +99,7 @@ def run_in_both(cluster, postgres, statements):
         "ALTER TABLE invoices ALTER number TYPE bigint",
         "ALTER TABLE invoices ALTER number SET DEFAULT 7",
         "ALTER TABLE invoices ALTER number DROP DEFAULT",
+        "ALTER TABLE ONLY invoices ALTER number DROP DEFAULT",
         "ALTER TABLE invoices DETACH PARTITION invoices_1",
         "ALTER TABLE invoices DETACH PARTITION invoices_2",
         f"DROP TABLE invoices_2; {PARTITION.format('')}",

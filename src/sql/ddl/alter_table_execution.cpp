@@ -312,6 +312,16 @@ std::unexpected<Error> make_only_error(const AlterAction& action, const TableEdi
       editor.get_name().name);
 }
 
+/// ALTER TABLE ONLY does not drop a default that only partitions have.
+void keep_partition_default(const AlterAction& action, TableEditor& editor,
+                            const TableDefinition& partition) {
+  const auto* change = std::get_if<SetColumnDefault>(&action);
+  if (change == nullptr || !change->expression.empty()) return;
+  const std::size_t index = partition.find_column_index(change->name).value();
+  if (!partition.columns[index].default_partitions.empty())
+    editor.edit_definition().columns[index] = partition.columns[index];
+}
+
 /// Checks that `action` of ALTER TABLE ONLY has left the table with the columns of its partitions.
 /// A default of the table applies to all partitions, so it must not replace another one of theirs.
 Status check_partition_columns(const AlterAction& action, const TableEditor& editor,
@@ -385,6 +395,7 @@ Task<Status> apply_steps(Environment& environment, TableEditor& editor, std::spa
                      [&](const auto& other) { return apply_action(environment, editor, other); }};
   CO_RETURN_IF_ERROR(co_await std::visit(start_action, action));
   if (!partition) co_return Status();
+  keep_partition_default(action, editor, *partition);
   co_return check_partition_columns(action, editor, *partition);
 }
 

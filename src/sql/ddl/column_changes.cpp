@@ -108,8 +108,10 @@ Result<std::string> keep_literal_type(const std::string& expression, const DataT
   dialect::Arena arena;
   ASSIGN_OR_RETURN(const dialect::Expression syntax, parse_text_of_expression(expression, arena));
   const DataType type = dialect::get_base_type(former_type);
+  // A literal of type character would lose its trailing spaces at the next change.
   if (syntax.kind != dialect::ExpressionKind::kString || type == dialect::get_base_type(new_type) ||
-      (is_text_type(type.id) && dialect::converts_through_text(type, new_type))) {
+      (is_text_type(new_type.id) && is_text_type(type.id) &&
+       dialect::converts_through_text(type, new_type))) {
     return expression;
   }
   return fmt::format("{}::{}", expression, format_stored_type(type));

@@ -29,4 +29,9 @@ CREATE OR REPLACE VIEW v AS SELECT n, m, 1 AS one FROM t
 CREATE TABLE g (id int, day date GENERATED ALWAYS AS ('2020-01-01 12:00') STORED, instant timestamptz GENERATED ALWAYS AS ('2020-01-01') STORED); ALTER TABLE g ALTER day TYPE timestamp
 SET TimeZone = 'UTC'
 INSERT INTO g VALUES (1) RETURNING *
+CREATE TABLE padded (id int, code text DEFAULT 'a  ', short_code varchar(4) DEFAULT 'b ')
+ALTER TABLE padded ALTER code TYPE char(5), ALTER short_code TYPE char(5)
+INSERT INTO padded (id) VALUES (1) RETURNING code, short_code
+ALTER TABLE padded ALTER code TYPE text, ALTER short_code TYPE varchar(6)
+INSERT INTO padded (id) VALUES (2) RETURNING code, short_code
 DROP SCHEMA stored CASCADE
