@@ -4,6 +4,7 @@
 #include <arrow/io/file.h>
 #include <arrow/util/compression.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include <map>
 
 #include "transfer/arrow_status.h"
+#include "transfer/commit_markers.h"
 #include "transfer/system_error.h"
 #include "transfer/table_formats.h"
 
@@ -64,10 +66,32 @@ fs::path get_source_path(const fs::path& name) {
   return name == "-" ? get_descriptor_path(STDIN_FILENO) : name;
 }
 
+/// Equal for all links to the file `target`, which is a canonical path. Some network file systems
+/// have no unique inode numbers, and also report no hard links.
+Result<std::string> get_file_identity(const fs::path& target) {
+  struct stat status{};
+  if (stat(target.c_str(), &status) != 0) return make_system_error(target);
+  return status.st_nlink > 1 ? fmt::format("{}:{}", status.st_dev, status.st_ino) : target.string();
+}
+
+/// A directory that the user may not list has no markers.
+Status read_commit_markers(const fs::path& directory, CommitMarkers& markers) {
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    if (!CommitMarkers::is_marker(entry.path()) || !entry.is_regular_file()) continue;
+    std::ifstream stream(entry.path());
+    if (!stream) return make_system_error(entry.path());
+    markers.add_marker(entry.path(), std::string(std::istreambuf_iterator(stream), {}));
+  }
+  return {};
+}
+
 /// Fails if the files `names` may hold deleted rows, or the same rows twice.
 Status check_file_set(std::span<const fs::path> names) {
   TableFormatDetector detector;
-  std::map<fs::path, fs::path> names_by_target;
+  CommitMarkers markers;
+  std::set<fs::path> directories;
+  std::map<std::string, fs::path> names_by_identity;
   for (const fs::path& name : names) {
     const fs::path path = get_source_path(name);
     if (!fs::is_regular_file(path)) continue;
@@ -75,12 +99,17 @@ Status check_file_set(std::span<const fs::path> names) {
       return make_error(status.error().code, "{}: {}", name.string(), status.error().message);
     // An open file that is unlinked, such as a shell's here-document, has no target.
     std::error_code error;
-    const auto [entry, is_new] = names_by_target.emplace(fs::canonical(path, error), name);
-    if (is_new || error) continue;
-    return make_error(
-        ErrorCode::kIoError,
-        "{} and {} are the same file; remove the symbolic link, or list each file once",
-        entry->second.string(), name.string());
+    const fs::path target = fs::canonical(path, error);
+    if (error) continue;
+    if (directories.insert(target.parent_path()).second)
+      RETURN_IF_ERROR(read_commit_markers(target.parent_path(), markers));
+    RETURN_IF_ERROR(markers.check_file(target));
+    ASSIGN_OR_RETURN(std::string identity, get_file_identity(target));
+    const auto [entry, is_new] = names_by_identity.emplace(std::move(identity), name);
+    if (is_new) continue;
+    return make_error(ErrorCode::kIoError,
+                      "{} and {} are the same file; remove the link, or list each file once",
+                      entry->second.string(), name.string());
   }
   return {};
 }

@@ -11,6 +11,7 @@
 
 #include "common/concurrency.h"
 #include "object_store/store_failure.h"
+#include "transfer/commit_markers.h"
 #include "transfer/table_formats.h"
 
 namespace fenceline::transfer {
@@ -79,15 +80,21 @@ class BucketLister {
       }
     }
     // An empty object can be the marker of the directory with its name.
-    if (named_object && named_object->size > 0) return std::vector{make_input(*named_object)};
+    if (named_object && named_object->size > 0) {
+      RETURN_IF_ERROR(read_sibling_markers(key));
+      RETURN_IF_ERROR(markers_.check_file(format_url(key)));
+      return std::vector{make_input(*named_object)};
+    }
     const std::string prefix = is_directory ? key : key + '/';
     ASSIGN_OR_RETURN(const auto objects,
                      run_to_completion(bucket_->list_objects(prefix, "", make_options())));
+    RETURN_IF_ERROR(read_markers(objects));
     std::vector<ObjectInput> inputs;
     for (const ListedObject& object : objects) {
       RETURN_IF_ERROR(check_object_url(format_url(object.key)));
-      if (is_data_file(std::string_view(object.key).substr(prefix.size()), object.size))
-        inputs.push_back(make_input(object));
+      if (!is_data_file(std::string_view(object.key).substr(prefix.size()), object.size)) continue;
+      RETURN_IF_ERROR(markers_.check_file(format_url(object.key)));
+      inputs.push_back(make_input(object));
     }
     if (inputs.empty() && named_object) inputs.push_back(make_input(*named_object));
     if (inputs.empty())
@@ -103,6 +110,42 @@ class BucketLister {
     return {InputFile::open_remote(format_url(object.key), object.size,
                                    std::bind_front(download_object, bucket_, object)),
             std::string(remove_quotes(object.entity_tag))};
+  }
+
+  /// Adds the commit markers among `objects` to `markers_`.
+  Status read_markers(std::span<const ListedObject> objects) {
+    std::vector<std::string> urls;
+    std::vector<Task<Result<ObjectContent>>> reads;
+    for (const ListedObject& object : objects) {
+      if (!CommitMarkers::is_marker(object.key)) continue;
+      if (object.size == 0) {
+        markers_.add_marker(format_url(object.key), "");
+        continue;
+      }
+      urls.push_back(format_url(object.key));
+      reads.push_back(read_marker(object.key));
+    }
+    ASSIGN_OR_RETURN(const auto contents,
+                     run_to_completion(await_all(std::move(reads), kMaxConcurrentListings)));
+    for (const auto& [url, content] : std::views::zip(urls, contents))
+      markers_.add_marker(url, content.bytes.get_view());
+    return {};
+  }
+
+  /// The deadline begins when the task starts.
+  Task<Result<ObjectContent>> read_marker(std::string key) {
+    co_return co_await bucket_->read_object(std::move(key), make_options());
+  }
+
+  Status read_sibling_markers(const std::string& key) {
+    const std::string prefix = key.substr(0, key.rfind('/') + 1) + '_';
+    if (!CommitMarkers::has_transaction_id(key) || !marker_prefixes_.insert(prefix).second)
+      return {};
+    const auto objects = run_to_completion(bucket_->list_objects(prefix, "", make_options()));
+    // `check_parent_directories` has printed the warning.
+    if (!objects && is_policy_denial(objects.error())) return {};
+    if (!objects) return std::unexpected(objects.error());
+    return read_markers(*objects);
   }
 
   /// Fails if a directory above `key` has the log of a table format.
@@ -144,6 +187,8 @@ class BucketLister {
   std::string url_;
   std::shared_ptr<ObjectStore> bucket_;
   std::set<std::string> checked_directories_;
+  std::set<std::string> marker_prefixes_;
+  CommitMarkers markers_;
   std::atomic<bool> has_denial_ = false;
 };
 

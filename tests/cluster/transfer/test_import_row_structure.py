@@ -326,6 +326,16 @@ def test_refuses_a_file_that_a_symbolic_link_includes_twice(run_import, tmp_path
     assert "are the same file" in run_import(COLUMNS, *tmp_path.glob("archive/*"))
 
 
+def test_refuses_a_file_that_a_hard_link_includes_twice(run_import, tmp_path):
+    (tmp_path / "archive").mkdir()
+    (tmp_path / "archive/january.csv").write_text(HEADER + ROWS)
+    (tmp_path / "archive/latest.csv").hardlink_to(tmp_path / "archive/january.csv")
+    assert "are the same file" in run_import(COLUMNS, "archive")
+    (tmp_path / "copy.csv").write_text(HEADER + ROWS)
+    (tmp_path / "backup.csv").hardlink_to(tmp_path / "copy.csv")
+    assert len(run_import(COLUMNS, "archive/latest.csv", "copy.csv")) == 4
+
+
 def test_loads_rows_that_are_not_totals(import_text):
     rows = import_text(HEADER + ROWS + "3,Total,11.00,\n,tax,4.00,\n")
     assert [row[0] for row in rows] == [1, 2, 3, None]
