@@ -1,7 +1,7 @@
-# K309: Without a history, a running import misses rows that arrive from another table
+# K309: Without a history, a running import missed rows that arrived from another table
 
-- State: fixed, except for a replacement of equally many rows
-- Test: `tests/cluster/transfer/test_import_proof.py::test_refuses_files_whose_rows_arrive_during_an_import_without_the_history`
+- State: fixed
+- Test: `tests/cluster/transfer/test_import_proof.py::test_refuses_files_whose_rows_arrive_during_an_import_without_the_history`, `::test_replacement_of_equally_many_rows_doubles_no_file_without_the_history`
 
 **Found by** a model-run test.
 
@@ -10,13 +10,13 @@ batch loaded it again.
 
 **Cause.** An empty history counted as the proof that no other commit had happened.
 
-**Fix.** Without a complete history, a batch refuses a file that another table has loaded since the import began. For an older entry it
-requires that the target's definition version is unchanged, and that its row count is the initial one plus that of the committed batches.
-One statement reads the count and the ledger, so parallel batches and unknown outcomes do not disturb it.
+**Fix.** Without a history, the files that another table has loaded go first, in one transaction. It commits only if the table's row count equals its own.
+No session can delete uncommitted rows, so that count is a proof. A later batch with such a file is refused.
+
+**Failed attempt.** Each batch compared the row count with the sum of the committed batches. That missed a session that deleted imported rows and inserted equally many from the other table.
 
 **Rejected.** Refusing all older entries would stop each import of shared files into an empty table at its second batch, also for a user who only
-lacks `SELECT`. One transaction for all of them would be neither resumable nor bounded.
+lacks `SELECT`. The table's `version_key` also changes with compaction, and cannot be read atomically with a batch's commit.
 
-**Cost.** Such a batch also refuses after an unrelated concurrent write or structure change.
-
-**Open.** Without a history, a count cannot show that a session has deleted imported rows during the import and inserted exactly as many from the other table.
+**Cost.** Those files load with one job, and a failure repeats them all. The former batches could not be resumed either, since the table then had rows.
+More than 750 entries can lock the ledger until the commit. If an import outlasts `--history-retention`, its later batches with such files are refused. The manual's declaration avoids all of this.

@@ -43,6 +43,18 @@ Result<std::map<std::string, bool>> list_readable_ledgers(SqlClient& client) {
   return ledgers;
 }
 
+/// Whether the server keeps the version before its last commit. The table is older than that
+/// commit.
+Result<bool> has_previous_version(SqlClient& client, const std::string& quoted_table_name) {
+  ASSIGN_OR_RETURN(const std::uint64_t lsn, client.fetch_integer("SELECT fenceline_replay_lsn()"));
+  const auto rows =
+      client.fetch_rows(fmt::format("SELECT * FROM {} FOR SYSTEM_VERSION AS OF {} LIMIT 0",
+                                    quoted_table_name, lsn - 1),
+                        {});
+  if (!rows && rows.error().code != ErrorCode::kDataException) return std::unexpected(rows.error());
+  return rows.has_value();
+}
+
 }  // namespace
 
 Result<ImportLedger> ImportLedger::open(SqlClient& client, const std::string& quoted_table_name) {
@@ -169,6 +181,22 @@ Status ImportLedger::remove_imported_objects(SqlClient& client, std::vector<Obje
                    has_only_own_batches(client, entries.front().imported_at));
   if (lacks_rows) return {};
   return make_foreign_entry_error(entries);
+}
+
+Result<std::size_t> ImportLedger::select_initial_objects(SqlClient& client,
+                                                         std::vector<ObjectInput>& objects) const {
+  ASSIGN_OR_RETURN(const std::vector<ForeignEntry> entries, fetch_moved_entries(client, objects));
+  if (entries.empty()) return 0;
+  ASSIGN_OR_RETURN(const bool sees_history, has_history_since(client, target_, target_.start_time));
+  ASSIGN_OR_RETURN(const bool is_retained,
+                   has_previous_version(client, entries.front().quoted_ledger_name));
+  // In a ledger without an archive, the name of a batch does not reach the history.
+  if (sees_history && is_retained && has_identity_columns_) return 0;
+  const auto urls =
+      entries | std::views::transform(&ForeignEntry::url) | std::ranges::to<std::set>();
+  const auto others = std::ranges::stable_partition(
+      objects, [&](const ObjectInput& object) { return urls.contains(object.file.get_name()); });
+  return objects.size() - others.size();
 }
 
 Status ImportLedger::check_inherited_entries(SqlClient& client,
@@ -304,24 +332,6 @@ Result<bool> ImportLedger::has_only_own_batches(SqlClient& client, const std::st
   return has_history_since(client, target_, since);
 }
 
-Result<bool> ImportLedger::has_expected_row_count(SqlClient& client) const {
-  // One statement reads the count and the entries at one position.
-  const std::string sql = fmt::format(
-      "SELECT {}, definition_version, batch_time FROM fenceline.tables LEFT JOIN (SELECT DISTINCT "
-      "{} AS batch_time FROM {} WHERE {} AND isfinite(imported_at)) batches ON true WHERE "
-      "schema_name = $1 AND table_name = $2",
-      target_.format_row_count(), format_microseconds("imported_at"), quoted_name_, own_condition_);
-  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {target_.schema, target_.stored_name}));
-  if (rows.empty() || rows[0].at(1) != target_.definition_version) return false;
-  std::uint64_t expected_count = target_.row_count;
-  const std::scoped_lock lock(loaded_batches_->mutex);
-  for (const std::vector<std::string>& row : rows) {
-    const auto batch = loaded_batches_->row_counts.find(row.at(2));
-    if (batch != loaded_batches_->row_counts.end()) expected_count += batch->second;
-  }
-  return std::stoull(rows[0].at(0)) == expected_count;
-}
-
 std::unexpected<Error> ImportLedger::make_foreign_entry_error(
     std::span<const ForeignEntry> entries) const {
   const ForeignEntry& first = entries.front();
@@ -401,6 +411,16 @@ Status ImportLedger::archive_entries(SqlClient& client,
 
 Result<std::vector<ObjectInput>> ImportLedger::insert_entries(
     SqlClient& client, std::span<const ObjectInput> objects) const {
+  std::vector<ObjectInput> inserted_objects;
+  for (const auto chunk : objects | std::views::chunk(kMaxStatementEntryCount)) {
+    ASSIGN_OR_RETURN(const std::vector<ObjectInput> inserted, insert_entry_chunk(client, chunk));
+    inserted_objects.insert(inserted_objects.end(), inserted.begin(), inserted.end());
+  }
+  return inserted_objects;
+}
+
+Result<std::vector<ObjectInput>> ImportLedger::insert_entry_chunk(
+    SqlClient& client, std::span<const ObjectInput> objects) const {
   ASSIGN_OR_RETURN(const std::set<std::string> urls,
                    write_entries(client, objects, /*is_for_parent=*/false, "NOTHING"));
   std::map<std::string, std::string> entity_tags;
@@ -430,8 +450,7 @@ Result<std::vector<ObjectInput>> ImportLedger::insert_entries(
   return inserted_objects;
 }
 
-Status ImportLedger::finish_batch(SqlClient& client, std::span<const ObjectInput> objects,
-                                  std::uint64_t row_count) const {
+Status ImportLedger::finish_batch(SqlClient& client, std::span<const ObjectInput> objects) const {
   ASSIGN_OR_RETURN(const auto rows,
                    client.fetch_rows("SELECT " + format_microseconds("now()"), {}));
   const std::string& batch_time = rows.at(0).at(0);
@@ -440,9 +459,8 @@ Status ImportLedger::finish_batch(SqlClient& client, std::span<const ObjectInput
       "'{}{}', true)",
       kBatchLabel, batch_time)));
   // The history has the name at the transaction's last write.
-  RETURN_IF_ERROR(archive_entries(client, objects));
-  const std::scoped_lock lock(loaded_batches_->mutex);
-  loaded_batches_->row_counts[batch_time] += row_count;
+  for (const auto chunk : objects | std::views::chunk(kMaxStatementEntryCount))
+    RETURN_IF_ERROR(archive_entries(client, chunk));
   return {};
 }
 
@@ -472,24 +490,25 @@ Status ImportLedger::check_table_identity(SqlClient& client) const {
                     target_.quoted_name);
 }
 
-Status ImportLedger::check_moved_rows(SqlClient& client,
-                                      std::span<const ObjectInput> objects) const {
+Result<std::vector<ImportLedger::ForeignEntry>> ImportLedger::fetch_moved_entries(
+    SqlClient& client, std::span<const ObjectInput> objects) const {
   ASSIGN_OR_RETURN(std::vector<ForeignEntry> entries, fetch_foreign_entries(client, objects));
-  // `insert_entries` has written those of the parent.
   std::erase_if(entries, [&](const ForeignEntry& entry) {
     return entry.table_condition == "table_oid = " + target_.stored_oid;
   });
+  return entries;
+}
+
+Status ImportLedger::check_moved_rows(SqlClient& client, std::span<const ObjectInput> objects,
+                                      std::uint64_t row_count) const {
+  ASSIGN_OR_RETURN(const std::vector<ForeignEntry> entries, fetch_moved_entries(client, objects));
   if (entries.empty()) return {};
-  ASSIGN_OR_RETURN(bool lacks_rows, has_only_own_batches(client, target_.start_time));
+  ASSIGN_OR_RETURN(const bool lacks_rows, has_only_own_batches(client, target_.start_time));
   if (lacks_rows) return {};
-  // Without a history, the row count serves for the entries that were known at the start. In a
-  // ledger without an archive, the name of a batch does not reach the history.
-  ASSIGN_OR_RETURN(const bool has_history, has_history_since(client, target_, target_.start_time));
-  if ((!has_history || !has_identity_columns_) &&
-      entries.back().microseconds < target_.start_microseconds) {
-    ASSIGN_OR_RETURN(lacks_rows, has_expected_row_count(client));
-  }
-  if (lacks_rows) return {};
+  // No other session can delete the uncommitted rows, so an equal count excludes all other rows.
+  ASSIGN_OR_RETURN(const std::uint64_t table_row_count,
+                   client.fetch_integer("SELECT " + target_.format_row_count()));
+  if (table_row_count == row_count) return {};
   return make_foreign_entry_error(entries);
 }
 

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <map>
-#include <memory>
-#include <mutex>
 #include <set>
 
 #include "transfer/import_target.h"
@@ -37,23 +35,27 @@ class ImportLedger {
   /// has lost all their rows, or may have the rows of the others. No transaction may be open.
   [[nodiscard]] Status remove_imported_objects(SqlClient& client,
                                                std::vector<ObjectInput>& objects);
+  /// Moves the objects that must load in the first transaction to the front, and returns their
+  /// number. They have a foreign entry, and no history can tell this table's batches from other
+  /// commits, so only a table without any other rows is known to lack theirs.
+  Result<std::size_t> select_initial_objects(SqlClient& client,
+                                             std::vector<ObjectInput>& objects) const;
   /// Inserts the missing entries of `objects` in the open transaction, and returns their objects.
   /// Fails if another entry has another entity tag.
   Result<std::vector<ObjectInput>> insert_entries(SqlClient& client,
                                                   std::span<const ObjectInput> objects) const;
-  /// Follows the load of `objects`, the result of `insert_entries`, which had `row_count` rows.
+  /// Follows the load of `objects`, the result of `insert_entries`.
   /// Gives the transaction a name in `fenceline.history` that refers to those entries.
-  [[nodiscard]] Status finish_batch(SqlClient& client, std::span<const ObjectInput> objects,
-                                    std::uint64_t row_count) const;
+  [[nodiscard]] Status finish_batch(SqlClient& client, std::span<const ObjectInput> objects) const;
   /// Records, in the open transaction, that `objects` replace the rows of a partition.
   [[nodiscard]] Status replace_entries(SqlClient& client,
                                        std::span<const ObjectInput> objects) const;
   /// Fails if the name now refers to another table. The open transaction must have locked it.
   [[nodiscard]] Status check_table_identity(SqlClient& client) const;
   /// Fails if the table can have received the rows of `objects` from another one since `open`.
-  /// Follows `finish_batch`.
-  [[nodiscard]] Status check_moved_rows(SqlClient& client,
-                                        std::span<const ObjectInput> objects) const;
+  /// Follows `finish_batch`. The open transaction has loaded `row_count` rows.
+  [[nodiscard]] Status check_moved_rows(SqlClient& client, std::span<const ObjectInput> objects,
+                                        std::uint64_t row_count) const;
 
  private:
   struct ForeignEntry {
@@ -69,13 +71,6 @@ class ImportLedger {
     std::size_t range_index = 0;
   };
 
-  /// The batches that may have committed since `open`.
-  struct LoadedBatches {
-    std::mutex mutex;
-    /// By the time of their entries, in microseconds.
-    std::map<std::string, std::uint64_t> row_counts;
-  };
-
   [[nodiscard]] Status prepare_table(SqlClient& client);
   /// An import into a partition writes a pair of entries, and the parent's has the partition's OID
   /// after its identity. A user who deletes one of them means both.
@@ -88,6 +83,9 @@ class ImportLedger {
                                               std::span<const ObjectInput> objects,
                                               bool is_for_parent,
                                               std::string_view conflict_action) const;
+  /// As `insert_entries`, for as many objects as one statement can take.
+  Result<std::vector<ObjectInput>> insert_entry_chunk(SqlClient& client,
+                                                      std::span<const ObjectInput> objects) const;
   [[nodiscard]] Status archive_entries(SqlClient& client,
                                        std::span<const ObjectInput> objects) const;
   /// Fails if an entry that the table has inherited with its OID has the key of one of `objects`.
@@ -104,13 +102,13 @@ class ImportLedger {
   /// table's entry with an empty URL. The oldest comes first.
   Result<std::vector<ForeignEntry>> fetch_foreign_entries(
       SqlClient& client, std::span<const ObjectInput> objects) const;
+  /// The same without those of a partition's parent, which `insert_entries` writes.
+  Result<std::vector<ForeignEntry>> fetch_moved_entries(SqlClient& client,
+                                                        std::span<const ObjectInput> objects) const;
   /// Returns the SQL condition of the entries in `quoted_ledger_name` that belong to another table.
   std::string make_foreign_condition(const std::string& quoted_ledger_name, bool is_archived) const;
   /// Whether the history proves that only this table's own batches gave it rows from `since` on.
   Result<bool> has_only_own_batches(SqlClient& client, const std::string& since) const;
-  /// Whether the table has the definition that it had at `open`, and its row count has changed by
-  /// exactly that of the `loaded_batches_` that the open transaction sees.
-  Result<bool> has_expected_row_count(SqlClient& client) const;
   std::unexpected<Error> make_foreign_entry_error(std::span<const ForeignEntry> entries) const;
   std::unexpected<Error> make_change_error(std::string_view url) const;
 
@@ -123,7 +121,6 @@ class ImportLedger {
   std::string inherited_condition_;
   /// For a partition: the entries of its parent that `remove_imported_objects` has seen.
   std::map<std::string, std::string> parent_entity_tags_;
-  std::unique_ptr<LoadedBatches> loaded_batches_ = std::make_unique<LoadedBatches>();
 };
 
 }  // namespace fenceline::transfer

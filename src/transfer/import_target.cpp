@@ -15,8 +15,7 @@ Result<ImportTarget> ImportTarget::describe(SqlClient& client, const std::string
   // The catalogs need no privilege on the table, and their row counts are exact.
   const char* sql =
       "SELECT nspname, c.relname, c.oid, s.relname, s.oid, incarnation_id || '/' || table_id, "
-      "now(), row_count, definition_version, partition_count > 1, "
-      "(extract(epoch FROM now()) * 1000000)::bigint "
+      "now(), row_count, partition_count > 1 "
       "FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace "
       "LEFT JOIN pg_catalog.pg_inherits ON inhrelid = c.oid "
       "JOIN pg_catalog.pg_class s ON s.oid = coalesce(inhparent, c.oid) "
@@ -33,10 +32,8 @@ Result<ImportTarget> ImportTarget::describe(SqlClient& client, const std::string
                       .stored_oid = row[4],
                       .identity = row[5],
                       .start_time = row[6],
-                      .start_microseconds = std::stoll(row[10]),
                       .row_count = std::stoull(row[7]),
-                      .definition_version = row[8],
-                      .has_several_partitions = row[9] == "t"};
+                      .has_several_partitions = row[8] == "t"};
   if (!target.is_partition()) return target;
   ASSIGN_OR_RETURN(target.row_count, client.fetch_integer("SELECT " + target.format_row_count()));
   target.has_several_partitions = false;

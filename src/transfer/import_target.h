@@ -24,12 +24,9 @@ struct ImportTarget {
   std::string stored_oid;
   /// The database's incarnation and the stored table's ID. Unlike an OID, no other table gets it.
   std::string identity;
-  /// The text of a timestamptz on the server's clock, and its value.
+  /// The text of a timestamptz on the server's clock.
   std::string start_time;
-  std::int64_t start_microseconds = 0;
   std::uint64_t row_count = 0;
-  /// That of the stored table.
-  std::string definition_version;
   bool has_several_partitions = false;
 };
 

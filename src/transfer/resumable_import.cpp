@@ -38,17 +38,28 @@ bool is_transient(const Error& error) {
 
 class BatchImport {
  public:
+  /// The first `initial_count` of `objects` are one batch, which precedes all others.
   BatchImport(const ImportRequest& request, const ImportLedger& ledger,
-              std::span<const ObjectInput> objects, std::size_t job_count)
+              std::span<const ObjectInput> objects, std::size_t initial_count,
+              std::size_t job_count)
       : request_(request),
         ledger_(ledger),
         job_count_(job_count),
         file_count_(objects.size()),
-        batches_(divide_into_batches(objects, request.max_batch_size, job_count)),
+        initial_batch_(objects.first(initial_count)),
+        batches_(
+            divide_into_batches(objects.subspan(initial_count), request.max_batch_size, job_count)),
         progress_(sum_object_sizes(objects)),
         running_attempts_(job_count) {}
 
   Result<ImportSummary> run_jobs() {
+    if (initial_batch_.size() > 1) {
+      progress_.print_line(fmt::format(
+          "notice: {} files were imported into another table, and no history of {} is available, "
+          "so they load in one transaction; see docs/import-export.md",
+          initial_batch_.size(), ledger_.get_target().quoted_name));
+    }
+    if (!initial_batch_.empty()) run_batch(initial_batch_);
     std::vector<std::jthread> jobs;
     while (jobs.size() < std::min(job_count_, batches_.size()))
       jobs.emplace_back([this] { run_job(); });
@@ -79,20 +90,22 @@ class BatchImport {
   }
 
   void run_job() {
-    for (auto batch = take_batch(); !batch.empty(); batch = take_batch()) {
-      BatchOutcome outcome;
-      Status status = call_without_exceptions([&] { return load_with_retries(batch, outcome); });
-      const std::scoped_lock lock(mutex_);
-      if (!status) {
-        if (status_) status_ = std::move(status);
-        return;
-      }
-      loaded_file_count_ += outcome.file_count;
-      row_count_ += outcome.row_count;
-      if (batches_.size() > 1) {
-        progress_.print_line(fmt::format("progress: committed {} of {} files, with {} rows",
-                                         loaded_file_count_, file_count_, row_count_));
-      }
+    for (auto batch = take_batch(); !batch.empty(); batch = take_batch()) run_batch(batch);
+  }
+
+  void run_batch(std::span<const ObjectInput> batch) {
+    BatchOutcome outcome;
+    Status status = call_without_exceptions([&] { return load_with_retries(batch, outcome); });
+    const std::scoped_lock lock(mutex_);
+    if (!status) {
+      if (status_) status_ = std::move(status);
+      return;
+    }
+    loaded_file_count_ += outcome.file_count;
+    row_count_ += outcome.row_count;
+    if (batch.size() < file_count_) {
+      progress_.print_line(fmt::format("progress: committed {} of {} files, with {} rows",
+                                       loaded_file_count_, file_count_, row_count_));
     }
   }
 
@@ -119,16 +132,20 @@ class BatchImport {
     RETURN_IF_ERROR(client.execute("BEGIN ISOLATION LEVEL READ COMMITTED"));
     ASSIGN_OR_RETURN(const std::vector<ObjectInput> objects, ledger_.insert_entries(client, batch));
     if (!objects.empty()) {
-      const std::vector<InputFile> files = list_object_files(objects);
-      ASSIGN_OR_RETURN(
-          const std::uint64_t row_count,
-          load_files(client, quote_table_name(request_.table), files, request_.options, progress_));
-      RETURN_IF_ERROR(ledger_.finish_batch(client, objects, row_count));
+      std::uint64_t row_count = 0;
+      // The initial batch needs several statements, to bound the temporary disk of each.
+      for (const auto part : divide_into_batches(objects, request_.max_batch_size, 1)) {
+        ASSIGN_OR_RETURN(const std::uint64_t part_row_count,
+                         load_files(client, quote_table_name(request_.table),
+                                    list_object_files(part), request_.options, progress_));
+        row_count += part_row_count;
+      }
+      RETURN_IF_ERROR(ledger_.finish_batch(client, objects));
       RETURN_IF_ERROR(ledger_.check_table_identity(client));
-      RETURN_IF_ERROR(ledger_.check_moved_rows(client, objects));
-      outcome = {files.size(), row_count};
+      RETURN_IF_ERROR(ledger_.check_moved_rows(client, objects, row_count));
+      outcome = {objects.size(), row_count};
       // An entry implies that the table has had rows.
-      if (row_count == 0 && files.size() == batch.size()) return {};
+      if (row_count == 0 && objects.size() == batch.size()) return {};
     }
     return client.execute("COMMIT");
   }
@@ -143,6 +160,7 @@ class BatchImport {
   const ImportLedger& ledger_;
   const std::size_t job_count_;
   const std::size_t file_count_;
+  const std::span<const ObjectInput> initial_batch_;
   const std::vector<std::span<const ObjectInput>> batches_;
   ImportProgress progress_;
   AsyncSemaphore running_attempts_;
@@ -189,7 +207,8 @@ Result<ImportSummary> import_in_batches(const ImportRequest& request,
   RETURN_IF_ERROR(client.check_listed_table(table));
   ASSIGN_OR_RETURN(ImportLedger ledger, ImportLedger::open(client, table));
   RETURN_IF_ERROR(ledger.remove_imported_objects(client, objects));
-  BatchImport batches(request, ledger, objects,
+  ASSIGN_OR_RETURN(const std::size_t initial_count, ledger.select_initial_objects(client, objects));
+  BatchImport batches(request, ledger, objects, initial_count,
                       ledger.get_target().has_several_partitions ? request.job_count : 1);
   ASSIGN_OR_RETURN(ImportSummary summary, batches.run_jobs());
   summary.skipped_file_count += file_count - objects.size();

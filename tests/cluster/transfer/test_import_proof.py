@@ -1,6 +1,5 @@
 """A file of another table loads only if the history shows each origin of the target's rows."""
 
-import itertools
 import uuid
 
 import pytest
@@ -130,18 +129,19 @@ def test_refuses_files_whose_rows_arrive_during_an_import_without_the_history(
         if is_entry_older:
             source.run_import(key="month=2", table="source")
 
-        def copy_before_second_batch(data):
+        def copy_before_its_batch(data):
             if b"BEGIN ISOLATION" in data:
                 batches.append(data)
-                if len(batches) == 2:
+                # The file of an older entry loads first.
+                if len(batches) == (1 if is_entry_older else 2):
                     if not is_entry_older:
                         source.run_import(key="month=2", table="source")
                     database.execute("INSERT INTO target TABLE source")
             return data
 
-        with start_rewriting_proxy(cluster.dsns["candidate-1"], copy_before_second_batch) as dsn:
+        with start_rewriting_proxy(cluster.dsns["candidate-1"], copy_before_its_batch) as dsn:
             assert "another table" in source.run_import(dsn=dsn, exit_status=1)
-        assert source.read_rows() == MONTH_ROWS[:4]
+        assert source.read_rows() == MONTH_ROWS[2 if is_entry_older else 0 : 4]
 
 
 def copy_rows(database):
@@ -160,9 +160,6 @@ def replace_imported_rows(database):
     database.execute("DELETE FROM target; INSERT INTO target TABLE source")
 
 
-EQUAL_COUNT = pytest.mark.xfail(reason="K309: no history", raises=AssertionError, strict=True)
-
-
 @pytest.fixture
 def loader_dsn(cluster, database, source):
     """That of a user who cannot read `target`, and therefore sees none of its history."""
@@ -177,32 +174,69 @@ def loader_dsn(cluster, database, source):
     return make_conninfo(cluster.primary_dsn, user=name, password="loader")
 
 
+@pytest.mark.parametrize("sees_history", [False, True])
 @pytest.mark.parametrize(
-    ("move_rows", "sees_history"),
-    [
-        *itertools.product([copy_rows, replace_imported_partition], [False, True]),
-        (replace_imported_rows, True),
-        pytest.param(replace_imported_rows, False, marks=EQUAL_COUNT),
-    ],
+    "move_rows", [copy_rows, replace_imported_partition, replace_imported_rows]
 )
 def test_refuses_the_rows_of_an_older_entry_that_arrive_during_an_import(
     cluster, database, source, loader_dsn, move_rows, sees_history
 ):
     batches = []
 
-    def move_before_second_batch(data):
+    def move_before_their_batch(data):
         if b"BEGIN ISOLATION" in data:
             batches.append(data)
-            if len(batches) == 2:
+            # Without a history, the file of another table loads first.
+            if len(batches) == (2 if sees_history else 1):
                 move_rows(database)
         return data
 
-    with start_rewriting_proxy(cluster.dsns["candidate-1"], move_before_second_batch) as dsn:
+    with start_rewriting_proxy(cluster.dsns["candidate-1"], move_before_their_batch) as dsn:
         if not sees_history:
             user = conninfo_to_dict(loader_dsn)["user"]
             dsn = make_conninfo(dsn, user=user, password="loader")
         assert "another table" in source.run_import("--jobs=1", dsn=dsn, exit_status=1)
     assert source.read_rows().count((2, 2)) == 2
+
+
+@pytest.mark.parametrize("batch_number", [1, 2, 3])
+def test_replacement_of_equally_many_rows_doubles_no_file_without_the_history(
+    cluster, database, source, loader_dsn, batch_number
+):
+    batches = []
+
+    def replace_before_batch(data):
+        if b"BEGIN ISOLATION" in data:
+            batches.append(data)
+            if len(batches) == batch_number:
+                replace_imported_rows(database)
+        return data
+
+    with start_rewriting_proxy(cluster.dsns["candidate-1"], replace_before_batch) as dsn:
+        dsn = make_conninfo(dsn, user=conninfo_to_dict(loader_dsn)["user"], password="loader")
+        with source.start_import("--jobs=1", dsn=dsn) as process:
+            output = process.communicate()[0]
+    assert source.read_rows().count((2, 2)) == 2
+    assert len(batches) >= batch_number
+    assert process.returncode == int(batch_number == 1), output
+
+
+@pytest.mark.parametrize("shared_keys", [[""], ["month=2"], ["month=1", "month=3"]])
+def test_loads_shared_and_new_files_without_a_retained_history(start_cluster, shared_keys):
+    cluster = start_cluster("--history-retention=0", replicas=0)
+    if cluster.store:
+        cluster.store.set_listing_delay(0)
+    with cluster.connect() as database:
+        database.execute(
+            "CREATE TABLE source (month int, id int); CREATE TABLE target (LIKE source)"
+        )
+        source = ObjectSource(cluster, database)
+        source.write_objects(MONTH_FILES)
+        for key in shared_keys:
+            source.run_import(key=key, table="source")
+        assert "imported 6 rows" in source.run_import()
+        assert "imported 0 rows" in source.run_import()
+        assert source.read_rows() == MONTH_ROWS
 
 
 @pytest.mark.parametrize("job_count", [1, 8])
