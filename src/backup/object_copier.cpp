@@ -78,6 +78,29 @@ Task<Status> ObjectCopier::copy_tree_once(ObjectReference object) {
   co_return status;
 }
 
+Task<Result<bool>> ObjectCopier::probe_target(ObjectReference object) {
+  const std::string key = format_object_key(object.id);
+  const ByteRange range{is_in_base(object) ? object.size - 1 : 0, 1};
+  const auto probe = co_await target_.read_range(key, range, make_backup_request_options());
+  if (!probe &&
+      (probe.error().code == ErrorCode::kNotFound || probe.error().code == ErrorCode::kOutOfRange))
+    co_return false;
+  CO_RETURN_IF_ERROR(probe);
+  if (is_in_base(object)) co_return true;
+  // A database and its copy repeat each other's object IDs beyond their common log. Replacing the
+  // object could damage a position that a run for the other one publishes.
+  const auto start_load = [&] {
+    return asio::co_spawn(get_executor_(), load_object(target_, object), asio::use_awaitable);
+  };
+  const Result<LoadedObject> loaded = co_await retry_after_corruption(start_load);
+  if (loaded || loaded.error().code == ErrorCode::kNotFound) co_return loaded.has_value();
+  if (loaded.error().code != ErrorCode::kCorruptData) co_return std::unexpected(loaded.error());
+  co_return make_error(ErrorCode::kCorruptData,
+                       "--to has another {}, which is damaged or belongs to a copy of the "
+                       "database; delete that key, or give --to an empty prefix",
+                       key);
+}
+
 Task<Status> ObjectCopier::copy_tree(ObjectReference object) {
   AsyncSemaphore& semaphore =
       semaphores_.try_emplace(object.id.kind, kMaxBufferedSize).first->second;
@@ -85,12 +108,9 @@ Task<Status> ObjectCopier::copy_tree(ObjectReference object) {
   CO_ASSIGN_OR_RETURN(const auto permit, co_await semaphore.acquire_permit(size, interruption_));
   if (failure_) co_return std::unexpected(*failure_);
   const std::string key = format_object_key(object.id);
-  const ByteRange last_byte{object.size - 1, 1};
-  const auto probe = co_await target_.read_range(key, last_byte, make_backup_request_options());
-  counts_.found_count += probe ? 1 : 0;
-  if (probe) co_return Status();
-  if (probe.error().code != ErrorCode::kNotFound && probe.error().code != ErrorCode::kOutOfRange)
-    co_return std::unexpected(probe.error());
+  CO_ASSIGN_OR_RETURN(const bool is_found, co_await probe_target(object));
+  counts_.found_count += is_found ? 1 : 0;
+  if (is_found) co_return Status();
 
   const auto start_load = [&] {
     return asio::co_spawn(get_executor_(), load_object(source_, object), asio::use_awaitable);

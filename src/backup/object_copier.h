@@ -56,6 +56,9 @@ class ObjectCopier {
   /// Shares one copy among concurrent callers.
   Task<Status> copy_tree_once(ObjectReference object);
   Task<Status> copy_tree(ObjectReference object);
+  /// Whether the target has `object`. Errors: kCorruptData if `base_` has not decided it, and its
+  /// key has other bytes.
+  Task<Result<bool>> probe_target(ObjectReference object);
 
   ObjectReader& source_;
   ObjectStore& target_;

@@ -198,6 +198,38 @@ def test_target_with_objects_of_another_database_is_refused(start_cluster):
     assert read_objects(remainder) == objects
 
 
+@pytest.mark.parametrize("note", ["x", "original", "a row of the original"])
+def test_objects_of_an_interrupted_run_are_not_taken_for_those_of_a_copy(start_cluster, note):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    with cluster.connect() as writer:
+        writer.execute("CREATE TABLE notes (note text)")
+    cluster.send_signal("candidate-1")
+    lsn = parse_report(backup.run_backup())["lsn"]
+    # Both databases continue with the same epoch, and so with the same object IDs.
+    objects = read_objects(Backup(cluster, "database"))
+    original, copy = (copy_objects(cluster, prefix, objects) for prefix in ("original", "copy"))
+    for database, value in [(original, note), (copy, "diverged")]:
+        with database.connect("candidate", "--store-relation=copy") as writer:
+            wait_until(lambda: not writer.execute("SELECT pg_is_in_recovery()").fetchone()[0])
+            copy_lsn = commit_script(writer, f"INSERT INTO notes VALUES ('{value}')")
+    denial = cluster.store.add_fault("error", status=403, method="PUT", key="backup/*.table")
+    backup.source_arguments = original.store_arguments
+    assert "AccessDenied" in backup.run_backup().stderr
+    cluster.store.remove_fault(denial)
+
+    backup.source_arguments = copy.store_arguments
+    result = backup.run_backup()
+    assert result.returncode == 1
+    assert parse_report(backup.run_offline_command("verify"))["lsn"] == lsn
+    while result.returncode != 0:
+        key = re.findall(r"--to has another (objects/\S+),", result.stderr)[-1]
+        assert key in backup.list_keys("objects/")
+        backup.s3.delete_object(Bucket=backup.bucket, Key=f"{backup.prefix}/{key}")
+        result = backup.run_backup()
+    assert parse_report(backup.run_offline_command("verify"))["lsn"] >= copy_lsn
+
+
 def test_run_continues_after_another_has_overtaken_it(start_cluster):
     cluster = start_cluster(replicas=0)
     backup = Backup(cluster)
