@@ -1,6 +1,6 @@
 #include "log/database_identity.h"
 
-#include <algorithm>
+#include <ranges>
 
 #include "common/byte_order.h"
 #include "common/cryptography.h"
@@ -28,12 +28,12 @@ Task<Result<std::optional<std::string>>> find_database_key(ObjectReader& reader,
         const auto objects,
         co_await lister.list_objects(std::string(prefix), "",
                                      {RequestClass::kLog, make_deadline(std::chrono::minutes(1))}));
-    const auto object = std::ranges::find_if(objects, [](const ListedObject& listed) {
+    auto matches = std::views::filter(objects, [](const ListedObject& listed) {
       return parse_slot_index(listed.key) || parse_object_key(listed.key);
     });
-    if (object != objects.end()) keys.push_back(object->key);
+    if (!matches.empty()) keys.insert(keys.end(), {matches.front().key, matches.back().key});
   }
-  // A listing can include deleted objects.
+  // A listing can include deleted objects. An interrupted deletion in key order leaves the last.
   for (const std::string& key : keys) {
     const Result<ObjectContent> content = co_await reader.read_object(key, make_options());
     if (content) co_return key;

@@ -198,6 +198,20 @@ def test_target_with_objects_of_another_database_is_refused(start_cluster):
     assert read_objects(remainder) == objects
 
 
+def test_target_whose_first_listed_object_is_deleted_is_refused(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    run_passes(cluster, backup)
+    objects = read_objects(backup, "objects/")
+    remainder = copy_objects(cluster, "remainder", objects)
+    cluster.store.set_listing_delay(5000)
+    wait_until(lambda: remainder.list_keys() == list(objects))
+    remainder.s3.delete_object(Bucket=remainder.bucket, Key=f"remainder/{min(objects)}")
+    result = remainder.run_backup()
+    assert result.returncode == 1
+    assert "--to has no `lease`, but the key `objects/" in result.stderr
+
+
 @pytest.mark.parametrize("note", ["x", "original", "a row of the original"])
 def test_objects_of_an_interrupted_run_are_not_taken_for_those_of_a_copy(start_cluster, note):
     cluster = start_cluster(replicas=0)
