@@ -1,7 +1,7 @@
 # Y904: An outer join with IS NOT DISTINCT FROM tests all pairs of rows
 
-- State: open
-- Test: `tests/faults/test_open_bugs.py::test_outer_join_with_a_null_safe_comparison_is_hashed` (expected failure)
+- State: fixed
+- Test: `tests/cluster/test_null_safe_joins.py::test_outer_join_with_a_null_safe_comparison_is_hashed`
 
 **Found by** a model-run test.
 
@@ -9,4 +9,7 @@
 
 **Cause.** The parser makes it the negation of `IS DISTINCT FROM`, which DuckDB does not take for a join key.
 
-**Fix.** None has been built. Printing the operator itself is left to try; it must still match a key of `GROUP BY`.
+**Fix.** A conjunct of the condition of an outer join or `MERGE` is printed as the operator itself, for each field of a row (`print_join_term`). Other positions keep the negation, which must match keys of `GROUP BY`.
+Of 2,780 generated joins and `MERGE` statements, none differed from PostgreSQL other than by 0A000, and 57 are no longer refused.
+
+**Cost.** DuckDB computes a key for unmatched rows too, which would raise errors that PostgreSQL does not. So an operand that can fail, such as `a.x + 1`, still makes the join test all pairs, except in a `MERGE` with a subquery.

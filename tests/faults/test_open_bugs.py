@@ -43,19 +43,6 @@ def test_statement_that_is_described_again_accepts_a_type_of_the_same_size(clust
         assert result.error_message == b""
 
 
-@expect_failure("Y904: the comparison is printed as the negation of IS DISTINCT FROM")
-def test_outer_join_with_a_null_safe_comparison_is_hashed(cluster):
-    with cluster.connect() as connection:
-        connection.execute(
-            "CREATE TABLE sums AS SELECT n id, n amount FROM generate_series(1, 9) n"
-        )
-        plan = connection.execute(
-            """EXPLAIN SELECT * FROM sums a
-            LEFT JOIN sums b ON a.id = b.id AND a.amount IS NOT DISTINCT FROM b.amount"""
-        ).fetchall()
-        assert "HASH_JOIN" in str(plan)
-
-
 def run_script(system, script):
     """Returns the rows of the last statement, or the SQLSTATE of the first error."""
     with system.connect(autocommit=False) as connection:

@@ -316,20 +316,20 @@ class ChangePrinter {
       return reads_source == reads_target || (reads_source ? keeps_source : keeps_target);
     };
     const std::span<const Bound> terms = get_conjuncts(change_.where);
-    if ((!keeps_source && !keeps_target) || std::ranges::none_of(terms, [&](Bound term) {
-          return term->flags.has_subquery && is_join_term(term);
-        }))
-      return print_condition("ON", change_.where, printer_);
+    if (!keeps_source && !keeps_target) return print_condition("ON", change_.where, printer_);
+    const bool has_subquery = std::ranges::any_of(
+        terms, [&](Bound term) { return term->flags.has_subquery && is_join_term(term); });
     const std::string has_target = fmt::format("({} IS NOT NULL)", row_id_[0].sql);
     std::string sql;
     std::string source_terms;
     std::string target_terms;
     for (const Bound term : terms) {
       const auto [reads_source, reads_target] = find_read_inputs(term);
-      std::string& destination = !is_join_term(term) || (reads_source && reads_target) ? sql
-                                 : reads_target ? target_terms
-                                                : source_terms;
-      destination += " AND " + print_expression(term, printer_).sql;
+      std::string& destination =
+          !has_subquery || !is_join_term(term) || (reads_source && reads_target) ? sql
+          : reads_target                                                         ? target_terms
+                                                                                 : source_terms;
+      destination += " AND " + print_join_term(term, has_subquery, printer_).sql;
     }
     if (!source_terms.empty())
       sql += fmt::format(" AND ({}{}) = {}", has_source, source_terms, has_target);

@@ -172,11 +172,15 @@ std::string print_item(const BoundFrom& item, Bound filter, Printer& printer);
 /// DuckDB merges equal terms, and evaluates the operands of a comparison once for each input row.
 /// A CASE makes it evaluate each volatile term for each pair of rows.
 /// Unless `right_column` is empty, each constant term reads it, and so filters the right input.
-std::string print_join_condition(Bound condition, std::string_view right_column, Printer& printer) {
+/// An inner join or a filter can hash some terms and test the others afterwards, but a join with
+/// `needs_keys` is hashed only if all its terms are keys.
+std::string print_join_condition(Bound condition, std::string_view right_column, bool needs_keys,
+                                 Printer& printer) {
   if (condition == nullptr) return "true";
   std::vector<std::string> terms;
   for (const Bound term : get_conjuncts(condition)) {
-    TypedSql value = print_expression(term, printer);
+    TypedSql value =
+        needs_keys ? print_join_term(term, false, printer) : print_expression(term, printer);
     if (value.is_volatile) value = make_null_unless(make_opaque_condition(terms.size() + 2), value);
     if (is_constant_term(term) && !right_column.empty())
       value.sql = fmt::format("({} OR ({} IS NULL AND false))", value.sql, right_column);
@@ -235,7 +239,8 @@ std::string print_join(const BoundFrom& join, Bound filter, Printer& printer) {
   if (is_left && !is_filtered && join.right->kind != BoundFromKind::kJoin &&
       join.condition != nullptr && join.condition->flags.has_subquery)
     right_column = printer.sources[join.right->source].alias + ".c0";
-  std::string condition = print_join_condition(join.condition, right_column, printer);
+  std::string condition =
+      print_join_condition(join.condition, right_column, !is_inner && !is_filtered, printer);
   printer.is_correlated = was_correlated;
   if (is_filtered && join.join_kind == JoinKind::kRight)
     return fmt::format("({} LEFT JOIN {} ON true)", right,

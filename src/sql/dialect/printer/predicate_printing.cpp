@@ -196,7 +196,32 @@ bool shares_fallible_term(const BoundExpression& node) {
   });
 }
 
+/// Whether `node` is IS DISTINCT FROM between two variable values.
+bool is_distinct_test_of_variables(Bound node) {
+  return node->kind == kIsDistinct && node->arguments[0]->flags.is_variable &&
+         node->arguments[1]->flags.is_variable;
+}
+
 }  // namespace
+
+TypedSql print_join_term(Bound term, bool allows_failure, Printer& printer) {
+  if (term->kind != kNot || term->flags.is_volatile || (term->flags.can_fail && !allows_failure))
+    return print_expression(term, printer);
+  // Two rows are distinct if any pair of their fields is.
+  const std::span<const Bound> tests =
+      term->arguments[0]->kind == kOr ? term->arguments[0]->arguments : term->arguments;
+  if (std::ranges::none_of(tests, is_distinct_test_of_variables))
+    return print_expression(term, printer);
+  std::vector<std::string> conditions;
+  for (const Bound test : tests) {
+    conditions.push_back(
+        is_distinct_test_of_variables(test)
+            ? fmt::format("({})", fmt::join(get_sql_list(print_keys(*test, printer)),
+                                            " IS NOT DISTINCT FROM "))
+            : print_negation(test, printer).sql);
+  }
+  return make_sql(kBooleanType, "({})", fmt::join(conditions, " AND "));
+}
 
 TypedSql print_predicate(const BoundExpression& node, Printer& printer) {
   switch (node.kind) {

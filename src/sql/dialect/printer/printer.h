@@ -158,6 +158,9 @@ std::string print_condition(std::string_view keyword, Bound condition, Printer& 
 
 // predicate_printing.cpp: the boolean kinds, and a kSubquery with an argument.
 TypedSql print_predicate(const BoundExpression& node, Printer& printer);
+/// Prints a conjunct of a join condition, with IS NOT DISTINCT FROM as a key of the join. DuckDB
+/// computes a key for all rows of its input, so a `term` that can fail needs `allows_failure`.
+TypedSql print_join_term(Bound term, bool allows_failure, Printer& printer);
 
 // conditional_printing.cpp
 TypedSql print_case(const BoundExpression& node, Printer& printer);
