@@ -406,6 +406,92 @@ def test_write_for_one_row_is_ordered_with_the_reads_of_other_rows(connections, 
     compare_script(connections, f"{INVOICE_SETUP}; {statement.format(read)}")
 
 
+def make_conditional_write(row_number):
+    return f"SELECT g + 5 id, CASE g WHEN {row_number} THEN nextval('n') END FROM ids"
+
+
+# The first row of each reads the sequence only after the second has been computed.
+BUFFERED_READS = [
+    "INSERT INTO invoices (id, number) {rows} RETURNING (SELECT {read} WHERE id > 0)",
+    "INSERT INTO invoices (id, number) {rows} RETURNING {read}, (SELECT 1 WHERE id > 0)",
+    "INSERT INTO invoices (id, number) {rows} ON CONFLICT DO NOTHING RETURNING {read}",
+    "SELECT id, (SELECT {read} + id) FROM ({rows}) q ORDER BY id",
+    "SELECT * FROM ({rows}) q, LATERAL (SELECT {read} + id) l ORDER BY id",
+    "WITH q AS ({rows}) SELECT {read} FROM q",
+]
+
+
+@pytest.mark.parametrize("read", ["currval('n')", "lastval()"])
+@pytest.mark.parametrize("statement", BUFFERED_READS)
+def test_read_after_the_write_for_a_later_row_is_refused(connections, statement, read):
+    connection = connections[0]
+    connection.execute(INVOICE_SETUP)
+    for rows in (make_conditional_write(2), "SELECT 6 id, 0 UNION ALL SELECT 7, nextval('n')"):
+        with expect_error("0A000"):
+            connection.execute(statement.format(rows=rows, read=read))
+
+
+@pytest.mark.parametrize("row_number", [1, 3])
+@pytest.mark.parametrize("statement", BUFFERED_READS)
+def test_read_after_a_write_for_no_later_row_is_answered(connections, statement, row_number):
+    statement = statement.format(rows=make_conditional_write(row_number), read="currval('n')")
+    compare_script(connections, f"{INVOICE_SETUP}; {statement}")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO invoices VALUES (6, 0), (7, nextval('n')) RETURNING currval('n')",
+        "INSERT INTO invoices VALUES (6, nextval('n')), (7, nextval('n')) RETURNING lastval()",
+        "INSERT INTO invoices (number) VALUES (0), (lastval())",
+        "INSERT INTO invoices (number) VALUES ((SELECT lastval())), ((SELECT lastval()))",
+        "INSERT INTO invoices (number) SELECT lastval() FROM ids",
+        "INSERT INTO invoices (number) SELECT (SELECT lastval() + g) FROM ids",
+        "INSERT INTO invoices (number) SELECT lastval() FROM ids ORDER BY g DESC",
+        "SELECT lastval(), nextval('invoices_id_seq') FROM ids",
+        "SELECT (SELECT nextval((ARRAY['n', 'invoices_id_seq'])[g])), lastval() FROM ids",
+        "SELECT (SELECT nextval('n') WHERE g = 2), currval('n') FROM ids",
+        "SELECT currval('n'), (SELECT nextval('n')) FROM ids LIMIT 2",
+        "SELECT * FROM (SELECT nextval('n'), (SELECT currval('n')) FROM ids LIMIT 1) q",
+        "SELECT * FROM (VALUES (0, nextval('n')), ((SELECT currval('n')), 0)) q",
+        """INSERT INTO invoices SELECT g + 5, currval('n') FROM ids
+        RETURNING CASE id WHEN 6 THEN nextval('n') END, (SELECT 1 WHERE id > 0)""",
+    ],
+)
+def test_read_whose_value_changes_between_rows_is_refused(connections, statement):
+    connection = connections[0]
+    connection.execute(f"{INVOICE_SETUP}; SELECT nextval('n')")
+    with expect_error("0A000"):
+        connection.execute(statement)
+    assert fetch_value(connection, "SELECT count(*) FROM invoices") == 1
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO invoices VALUES (6, nextval('n')), (7, 0) RETURNING currval('n')",
+        "INSERT INTO invoices (number) VALUES (lastval()), (0)",
+        "INSERT INTO invoices (number) VALUES (currval('n')), ((SELECT currval('n')))",
+        """INSERT INTO invoices (number, label)
+        VALUES (nextval('n'), currval('n')), (nextval('n'), currval('n'))""",
+        "INSERT INTO invoices (number) SELECT (SELECT lastval()) FROM ids",
+        "INSERT INTO invoices (number) SELECT (SELECT lastval()) + (SELECT g) FROM ids ORDER BY g",
+        "INSERT INTO invoices (number) SELECT g FROM ids WHERE g = lastval() - 1",
+        "INSERT INTO invoices (number) SELECT v FROM (SELECT lastval() v) q, ids",
+        "WITH w AS (SELECT lastval() v) INSERT INTO invoices (number) SELECT v FROM w, ids",
+        "INSERT INTO invoices (number) SELECT currval('n') FROM ids ON CONFLICT DO NOTHING",
+        "SELECT (SELECT nextval('n') + id), (SELECT currval('n') + id) FROM invoices ORDER BY id",
+        "INSERT INTO invoices (number) SELECT g FROM ids WHERE g <= lastval() ORDER BY g DESC",
+        f"SELECT count(*), currval('n') FROM ({make_conditional_write(2)}) q",
+    ],
+)
+def test_read_with_one_value_for_all_rows_is_answered(connections, statement):
+    compare_script(
+        connections,
+        f"{INVOICE_SETUP}; SELECT nextval('n'); {statement}; TABLE invoices ORDER BY id",
+    )
+
+
 @pytest.mark.parametrize("items", ["to_jsonb(n), '2'", "to_jsonb(n), '2', '5'"])
 @pytest.mark.parametrize(
     "query",

@@ -55,9 +55,6 @@ def run_script(system, script):
 
 
 DIFFERENT_SCRIPTS = {
-    "Z304": """CREATE SEQUENCE s; SELECT nextval('s'); CREATE TABLE t (id int, number bigint);
-        INSERT INTO t SELECT n, CASE n WHEN 3 THEN nextval('s') END FROM generate_series(1, 4) n
-        RETURNING id, (SELECT currval('s') WHERE id > 0)""",
     "G103": """DECLARE c CURSOR FOR SELECT pg_try_advisory_xact_lock(n)
         FROM generate_series(1, 5) n; FETCH 1 FROM c;
         SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'""",

@@ -8,8 +8,9 @@ namespace {
 
 std::unexpected<Error> make_repeated_write_error() {
   return make_error(ErrorCode::kFeatureNotSupported,
-                    "currval() or lastval() in a statement that advances the same sequence for "
-                    "several rows is not supported; select nextval() in a subquery instead");
+                    "currval() or lastval() is not supported in a statement that changes its value "
+                    "between rows; select nextval() in a subquery instead, or read the value in "
+                    "an earlier statement");
 }
 
 std::unexpected<Error> make_order_error() {
@@ -37,10 +38,14 @@ Status SequenceCalls::record_write(TableId sequence, std::int64_t call_index) {
   const std::scoped_lock lock(mutex_);
   Uses& uses = uses_[sequence];
   const SequenceCallRank& rank = order.at(call_index);
-  uses.has_repeated_write |= !uses.writing_calls.insert(call_index).second;
+  const bool is_reordered = reordered_writes_.contains(call_index);
+  uses.has_repeated_write |= !uses.writing_calls.insert(call_index).second || is_reordered;
   uses.write_rank = std::max(uses.write_rank, rank.in_subquery.value_or(0));
   write_rank_ = std::max(write_rank_, uses.write_rank);
-  if (has_called_lastval_) RETURN_IF_ERROR(check_earlier_read(kLastvalIndex, rank));
+  if (has_called_lastval_) {
+    RETURN_IF_ERROR(check_earlier_read(kLastvalIndex, rank));
+    if (is_reordered) RETURN_IF_ERROR(fail_read(kLastvalIndex, make_repeated_write_error()));
+  }
   for (const std::int64_t read_index : uses.reading_calls) {
     RETURN_IF_ERROR(check_earlier_read(read_index, rank));
     if (uses.has_repeated_write)
@@ -57,6 +62,11 @@ Status SequenceCalls::record_read(TableId sequence, std::int64_t call_index) {
   if (order.at(call_index).first < (call_index == kLastvalIndex ? write_rank_ : uses.write_rank))
     return fail_read(call_index, make_order_error());
   return uses.has_repeated_write ? fail_read(call_index, make_repeated_write_error()) : Status();
+}
+
+void SequenceCalls::mark_reordered_writes(const std::set<std::int64_t>& call_indexes) {
+  const std::scoped_lock lock(mutex_);
+  reordered_writes_.insert(call_indexes.begin(), call_indexes.end());
 }
 
 Status SequenceCalls::record_error(std::int64_t call_index, std::unexpected<Error> error) {

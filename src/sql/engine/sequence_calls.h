@@ -24,6 +24,9 @@ class SequenceCalls {
   /// read is deferred until `record_use`.
   [[nodiscard]] Status record_write(TableId sequence, std::int64_t call_index);
   [[nodiscard]] Status record_read(TableId sequence, std::int64_t call_index);
+  /// From now on, the writes `call_indexes` run for another row than the reads do. Each then counts
+  /// as a write for several rows, which also conflicts with an earlier lastval().
+  void mark_reordered_writes(const std::set<std::int64_t>& call_indexes);
   /// Returns or defers `error`, with which the read `call_index` fails.
   [[nodiscard]] Status record_error(std::int64_t call_index, std::unexpected<Error> error);
   /// A row uses the result of the subquery that has the call `call_index`. Also fails if PostgreSQL
@@ -64,6 +67,7 @@ class SequenceCalls {
   std::mutex mutex_;
   std::map<TableId, Uses> uses_;
   std::map<std::int64_t, Read> reads_;
+  std::set<std::int64_t> reordered_writes_;
   /// lastval() conflicts with the writes of all sequences.
   bool has_called_lastval_ = false;
   std::size_t write_rank_ = 0;

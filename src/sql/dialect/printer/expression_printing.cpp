@@ -166,6 +166,23 @@ TypedSql guard_subquery(TypedSql value, const BoundQuery& query, const RowSubque
   return make_null_unless(condition, std::move(value));
 }
 
+/// Prints an `expression` that has no guard. Without a sort, PostgreSQL runs a subquery at its
+/// position in the select list, so the calls of a precomputed one get their ranks there.
+TypedSql print_unguarded(Bound expression, bool is_projected, Printer& printer) {
+  const QueryLevel* level = printer.level;
+  const BoundQuery* subquery = expression->subquery;
+  if (is_projected) {
+    if (subquery != nullptr) rank_deferred_calls(subquery->source, printer);
+    return level->projected_values.at(expression);
+  }
+  const std::size_t first_rank = printer.sequence_calls.size();
+  TypedSql value = print_node(expression, printer);
+  if (subquery != nullptr && level != nullptr && level->is_precomputing &&
+      level->query.order_by.empty())
+    defer_sequence_calls(subquery->source, first_rank, printer);
+  return value;
+}
+
 }  // namespace
 
 void Printer::count_printed_bytes(std::size_t byte_count) {
@@ -197,7 +214,7 @@ TypedSql print_expression(Bound expression, Printer& printer) {
   const bool is_projected = level != nullptr && level->projected_values.contains(expression);
   const auto entry = printer.row_subqueries.find(expression->subquery);
   if (entry == printer.row_subqueries.end())
-    return is_projected ? level->projected_values.at(expression) : print_node(expression, printer);
+    return print_unguarded(expression, is_projected, printer);
   auto& [query, subquery] = *entry;
   if (subquery.is_inlined) return print_node(query->outputs[0].expression, printer);
   if (is_projected)

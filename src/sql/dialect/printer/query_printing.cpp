@@ -35,16 +35,20 @@ PrintedQuery print_values(const BoundQuery& query, bool is_order_used, Printer& 
   const bool numbers_rows = is_order_used && row_count > 1;
   PrintedQuery result;
   std::vector<std::string> rows(is_columnar ? 0 : row_count);
+  // The order of printing gives the sequence calls their ranks.
+  std::vector<std::vector<TypedSql>> columns(query.column_count + 1);
+  for (const std::span<const Bound> row : query.rows) {
+    for (const auto& [column, cell] : std::views::zip(columns, row))
+      column.push_back(print_expression(cell, printer));
+  }
   for (std::size_t index = 0; index < query.column_count + (numbers_rows ? 1 : 0); ++index) {
     if (is_columnar && index == query.column_count) {
       result.columns.push_back(make_sql(kBigintType, "unnest(range({}))", row_count));
       break;
     }
-    std::vector<TypedSql> cells;
-    for (const std::span<const Bound> row : query.rows) {
-      cells.push_back(index < row.size() ? print_expression(row[index], printer)
-                                         : make_constant(kBigintType, std::ssize(cells)));
-    }
+    std::vector<TypedSql> cells = std::move(columns[index]);
+    // The last column has the row numbers.
+    while (cells.size() < row_count) cells.push_back(make_constant(kBigintType, std::ssize(cells)));
     const DataType type = unify_representations(cells);
     result.columns.push_back(is_columnar      ? unnest_constants(cells)
                              : row_count == 1 ? cells[0]

@@ -257,7 +257,10 @@ void SelectPrinter::project_sorted_rows(std::vector<Bound> window_calls) {
     if (node->subquery != nullptr) {
       const auto entry = row_subqueries.find(node->subquery);
       if (entry != row_subqueries.end() && entry->second.is_inlined) return;
-      return (has_effect(node) ? effectful_subqueries : inputs).push_back(node);
+      // A volatile subquery can read the effect of an earlier one.
+      const bool follows_sort =
+          has_effect(node) || (node->flags.is_volatile && !effectful_subqueries.empty());
+      return (follows_sort ? effectful_subqueries : inputs).push_back(node);
     }
     if (node->call != nullptr) return;
     // A later argument of these kinds can read a variable, which a projection cannot.

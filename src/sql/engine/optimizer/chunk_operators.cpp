@@ -1,5 +1,6 @@
 #include "sql/engine/optimizer/chunk_operators.h"
 
+#include <atomic>
 #include <duckdb/execution/operator/helper/physical_streaming_limit.hpp>
 #include <duckdb/execution/physical_operator.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
@@ -38,10 +39,52 @@ class PhysicalSingleRows final : public duckdb::PhysicalOperator {
   }
 };
 
+struct RowCount final : duckdb::GlobalOperatorState {
+  std::atomic<std::size_t> value = 0;
+};
+
+class PhysicalRowCounter final : public duckdb::PhysicalOperator {
+ public:
+  PhysicalRowCounter(duckdb::PhysicalPlan& plan, duckdb::PhysicalOperator& input,
+                     std::size_t row_count, RowCountCallback callback)
+      : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, input.GetTypes(),
+                         input.estimated_cardinality),
+        row_count_(row_count),
+        callback_(std::move(callback)) {
+    children.push_back(input);
+  }
+
+  std::string GetName() const override { return "FENCELINE_ROW_COUNTER"; }
+  bool ParallelOperator() const override { return true; }
+
+  duckdb::unique_ptr<duckdb::GlobalOperatorState> GetGlobalOperatorState(
+      duckdb::ClientContext&) const override {
+    return duckdb::make_uniq<RowCount>();
+  }
+
+  duckdb::OperatorResultType Execute(duckdb::ExecutionContext& context, duckdb::DataChunk& input,
+                                     duckdb::DataChunk& output, duckdb::GlobalOperatorState& state,
+                                     duckdb::OperatorState&) const override {
+    const std::size_t previous_count = state.Cast<RowCount>().value.fetch_add(input.size());
+    if (previous_count < row_count_ && previous_count + input.size() >= row_count_)
+      callback_(context.client);
+    output.Reference(input);
+    return duckdb::OperatorResultType::NEED_MORE_INPUT;
+  }
+
+ private:
+  const std::size_t row_count_;
+  const RowCountCallback callback_;
+};
+
 class LogicalChunkControl final : public duckdb::LogicalExtensionOperator {
  public:
-  LogicalChunkControl(duckdb::unique_ptr<duckdb::LogicalOperator> input, bool splits_chunks)
-      : splits_chunks_(splits_chunks) {
+  using OperatorFactory = std::function<duckdb::PhysicalOperator&(
+      duckdb::PhysicalPlanGenerator& planner, duckdb::PhysicalOperator& input)>;
+
+  LogicalChunkControl(duckdb::unique_ptr<duckdb::LogicalOperator> input,
+                      OperatorFactory make_operator)
+      : make_operator_(std::move(make_operator)) {
     if (input->has_estimated_cardinality) SetEstimatedCardinality(input->estimated_cardinality);
     AddChild(std::move(input));
   }
@@ -52,33 +95,50 @@ class LogicalChunkControl final : public duckdb::LogicalExtensionOperator {
   }
   duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext&,
                                        duckdb::PhysicalPlanGenerator& planner) override {
-    duckdb::PhysicalOperator& input = planner.CreatePlan(*children[0]);
-    if (splits_chunks_) return planner.Make<PhysicalSingleRows>(input);
-    // No operator buffers chunks after a streaming limit; see 03-rows-after-limit.patch.
-    duckdb::PhysicalOperator& limit = planner.Make<duckdb::PhysicalStreamingLimit>(
-        input.GetTypes(), duckdb::BoundLimitNode(), duckdb::BoundLimitNode(),
-        input.estimated_cardinality, true);
-    limit.children.push_back(input);
-    return limit;
+    return make_operator_(planner, planner.CreatePlan(*children[0]));
   }
 
  protected:
   void ResolveTypes() override { types = children[0]->types; }
 
  private:
-  const bool splits_chunks_;
+  const OperatorFactory make_operator_;
 };
+
+/// No operator buffers chunks after a streaming limit; see 03-rows-after-limit.patch.
+duckdb::PhysicalOperator& make_streaming_limit(duckdb::PhysicalPlanGenerator& planner,
+                                               duckdb::PhysicalOperator& input) {
+  duckdb::PhysicalOperator& limit = planner.Make<duckdb::PhysicalStreamingLimit>(
+      input.GetTypes(), duckdb::BoundLimitNode(), duckdb::BoundLimitNode(),
+      input.estimated_cardinality, true);
+  limit.children.push_back(input);
+  return limit;
+}
 
 }  // namespace
 
 duckdb::unique_ptr<duckdb::LogicalOperator> keep_chunk_order(
     duckdb::unique_ptr<duckdb::LogicalOperator> input) {
-  return duckdb::make_uniq<LogicalChunkControl>(std::move(input), false);
+  return duckdb::make_uniq<LogicalChunkControl>(std::move(input), make_streaming_limit);
 }
 
 duckdb::unique_ptr<duckdb::LogicalOperator> split_into_single_rows(
     duckdb::unique_ptr<duckdb::LogicalOperator> input) {
-  return duckdb::make_uniq<LogicalChunkControl>(std::move(input), true);
+  return duckdb::make_uniq<LogicalChunkControl>(
+      std::move(input), [](auto& planner, auto& rows) -> duckdb::PhysicalOperator& {
+        return planner.template Make<PhysicalSingleRows>(rows);
+      });
+}
+
+duckdb::unique_ptr<duckdb::LogicalOperator> call_at_row_count(
+    duckdb::unique_ptr<duckdb::LogicalOperator> input, std::size_t row_count,
+    RowCountCallback callback) {
+  return duckdb::make_uniq<LogicalChunkControl>(
+      std::move(input),
+      [row_count, callback = std::move(callback)](auto& planner,
+                                                  auto& rows) -> duckdb::PhysicalOperator& {
+        return planner.template Make<PhysicalRowCounter>(rows, row_count, callback);
+      });
 }
 
 }  // namespace fenceline::dialect

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <duckdb/planner/logical_operator.hpp>
+#include <functional>
 
 /// Operators that return the rows of their input, and control the chunks in which they continue.
 namespace fenceline::dialect {
@@ -14,5 +15,13 @@ duckdb::unique_ptr<duckdb::LogicalOperator> keep_chunk_order(
 /// then ends it before the operators in between have seen a further row.
 duckdb::unique_ptr<duckdb::LogicalOperator> split_into_single_rows(
     duckdb::unique_ptr<duckdb::LogicalOperator> input);
+
+using RowCountCallback = std::function<void(duckdb::ClientContext&)>;
+
+/// Calls `callback` once in each execution in which `input` yields `row_count` rows, before the
+/// last of them continues.
+duckdb::unique_ptr<duckdb::LogicalOperator> call_at_row_count(
+    duckdb::unique_ptr<duckdb::LogicalOperator> input, std::size_t row_count,
+    RowCountCallback callback);
 
 }  // namespace fenceline::dialect

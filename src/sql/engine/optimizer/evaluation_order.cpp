@@ -252,7 +252,9 @@ void restrict_evaluation_order(duckdb::DatabaseInstance& database) {
   extension.optimize_function = [](auto&, auto& plan) {
     finish_filters(plan);
     preserve_element_order(plan);
-    serialize_session_calls(plan, false, has_interleaved_sequence_calls(*plan));
+    const bool needs_single_rows = has_interleaved_sequence_calls(*plan);
+    report_reordered_sequence_writes(*plan);
+    serialize_session_calls(plan, false, needs_single_rows);
   };
 }
 

@@ -15,4 +15,9 @@ bool is_sequence_guard(const duckdb::Expression& node);
 /// rows.
 bool has_interleaved_sequence_calls(duckdb::LogicalOperator& plan);
 
+/// PostgreSQL makes all sequence calls for one row before those for the next. DuckDB collects all
+/// rows of VALUES, of a WITH query, and of the input of a sort, a window or a correlated subquery.
+/// Makes `plan` report the writes that this moves past a read; see `mark_reordered_writes`.
+void report_reordered_sequence_writes(duckdb::LogicalOperator& plan);
+
 }  // namespace fenceline::dialect
