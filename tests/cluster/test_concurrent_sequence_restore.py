@@ -81,3 +81,28 @@ def test_cursor_that_precedes_the_commit_cannot_reach_the_restored_values(sessio
     with expect_error("40001"):
         other.execute("MOVE ALL IN c")
     other.execute("ROLLBACK")
+
+
+def test_restore_leaves_the_sequence_copy_of_another_table(cluster):
+    schema = f"test_{uuid.uuid4().hex}"
+    insertion = "INSERT INTO {} (n) VALUES (1) RETURNING id"
+    with cluster.connect(options=f"-c search_path={schema}") as writer:
+
+        def format_restore():
+            lsn = fetch_value(writer, "SELECT fenceline_commit_lsn()")
+            return f"RESTORE TABLE t FOR SYSTEM_VERSION AS OF {lsn}"
+
+        writer.execute(f"CREATE SCHEMA {schema}; CREATE TABLE t (id serial, n int)")
+        writer.execute(insertion.format("t"))
+        first_restore = format_restore()
+        for statement in ("DROP TABLE t", "ALTER TABLE t RENAME TO t_old"):
+            writer.execute(statement)
+            writer.execute(first_restore)
+        position_query = "SELECT last_value, is_called FROM " + fetch_value(
+            writer, "SELECT pg_get_serial_sequence('t_old', 'id')"
+        )
+        position = writer.execute(position_query).fetchone()
+        last_id = fetch_value(writer, insertion.format("t"))
+        writer.execute(f"BEGIN; DROP TABLE t; {format_restore()}; COMMIT")
+        assert fetch_value(writer, insertion.format("t")) > last_id
+        assert writer.execute(position_query).fetchone() == position

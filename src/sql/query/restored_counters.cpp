@@ -34,7 +34,8 @@ std::vector<Succession> list_successions(const Transaction& transaction) {
   std::vector<Succession> successions;
   for (const auto& [id, table] : tables) {
     const SequenceDefinition* sequence = find_sequence(table.current);
-    if (sequence == nullptr) continue;
+    // The transaction only uses a shared sequence, and may not change it.
+    if (sequence == nullptr || table.shared) continue;
     const auto add_succession = [&](const SequenceDefinition* former) {
       if (former != nullptr && former->counter_id != sequence->counter_id && !former->is_cyclic &&
           (former->increment > 0) == (sequence->increment > 0))
