@@ -157,6 +157,10 @@ Task<Status> QueryHandler::run() {
       co_return make_error(ErrorCode::kProtocolViolation, "invalid frontend message type {}",
                            int{frame.type});
     }
+    // postgres.js prepares a statement again only after an error in place of BindComplete.
+    const bool executes_unnamed_portal = frame.type == 'E' && frame.body.starts_with('\0');
+    if (std::exchange(is_bind_complete_deferred_, false) && !executes_unnamed_portal)
+      append_empty_message(output_, EmptyMessage::kBindComplete);
     Status status = frame_status_;
     try {
       if (EagerTask rest = status ? handle_message(frame) : EagerTask(); rest.is_pending())
@@ -481,7 +485,8 @@ Status QueryHandler::add_portal(const Binding& binding, const std::shared_ptr<Po
   portal->result_formats.assign(message.result_formats.entries.begin(),
                                 message.result_formats.entries.end());
   RETURN_IF_ERROR(session_.add_portal(message.portal_name, portal));
-  append_empty_message(output_, EmptyMessage::kBindComplete);
+  is_bind_complete_deferred_ = !portal->description_status && message.portal_name.empty();
+  if (!is_bind_complete_deferred_) append_empty_message(output_, EmptyMessage::kBindComplete);
   return {};
 }
 

@@ -106,6 +106,9 @@ class QueryHandler {
   const std::atomic<bool>& is_draining_;
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
+  /// Whether the last message has bound the unnamed portal, whose Execute would fail without a
+  /// Describe. The next message decides whether that error replaces BindComplete.
+  bool is_bind_complete_deferred_ = false;
   /// An error if the last frame was discarded for lack of memory, and so has no body.
   Status frame_status_;
   /// The rest of a CopyData message of which a part has been returned.

@@ -196,6 +196,33 @@ def test_changed_result_type_is_never_sent_without_its_description(cluster):
     assert outcomes == [(b"E", b"0A000"), (b"E", b"0A000"), (b"D", b"\0\2\0\0\0")]
 
 
+@pytest.mark.parametrize(
+    ("messages", "expected_kinds"),
+    [
+        ([make_execute()], b"EZ"),
+        ([make_describe(b"P"), make_execute()], b"2TDCZ"),
+        ([FLUSH, make_describe(b"P"), make_execute()], b"2TDCZ"),
+        ([make_execute("absent")], b"2EZ"),
+        ([make_bind("s"), make_execute()], b"2EZ"),
+        ([], b"2Z"),
+    ],
+    ids=["execute", "describe", "flush", "other_portal", "second_bind", "sync"],
+)
+def test_changed_result_type_is_reported_in_place_of_bind_complete(
+    cluster, messages, expected_kinds
+):
+    with connect_raw(cluster) as client:
+        client.send_messages([make_parse("SELECT * FROM t WHERE id = 1", "s")])
+        client.send_messages([make_query("ALTER TABLE t ADD note text")])
+        while client.read_reply()[0] != b"Z":
+            pass
+        client.send_messages([make_bind("s"), *messages, SYNC])
+        kinds = b""
+        while not kinds.endswith(b"Z"):
+            kinds += client.read_reply()[0]
+    assert kinds == expected_kinds
+
+
 LARGE_WRITE = "INSERT INTO t SELECT generate_series(4, 20000) RETURNING repeat('x', 10000)"
 
 
