@@ -1,6 +1,7 @@
 #include "sql/ddl/sequence_history.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "catalog/catalog.h"
@@ -27,19 +28,29 @@ bool has_integer_type(const ColumnDefinition* column) {
   return !column->type.is_array && is_integer_type(column->type.id);
 }
 
-/// Returns the position of `sequence` after the values of the integer `column` that it could return
-/// and that leave it another. The limit counts only if it follows those: otherwise it marks a
-/// special row.
+/// Returns the position of `sequence` after the values of the integer `column` within its bounds.
+/// Values in a margin at its limit mark special rows, unless an equally wide range before that
+/// margin has a value too. The margin is 1/1024 of the whole range, or else one step.
 Task<Result<std::optional<SequencePosition>>> find_column_position(
     const StatementContext& context, const SequenceDefinition& sequence, const TableState& table,
     const ColumnDefinition& column) {
+  constexpr int kMarginDivisor = 1024;
+  const bool is_ascending = sequence.increment > 0;
+  const Int128 limit = is_ascending ? sequence.maximum : sequence.minimum;
+  const auto width =
+      static_cast<std::int64_t>((Int128{sequence.maximum} - sequence.minimum) / kMarginDivisor);
+  // Both have the sign of the increment.
+  const std::array margins{
+      is_ascending ? std::max(width, sequence.increment) : std::min(-width, sequence.increment),
+      sequence.increment};
+  const std::string bounds =
+      fmt::format("BETWEEN '{}'::bigint AND '{}'::bigint", sequence.minimum, sequence.maximum);
   const std::string sql = fmt::format(
-      "SELECT pg_catalog.{0}(value) FILTER (WHERE value::numeric + '{1}'::bigint BETWEEN "
-      "'{2}'::bigint AND '{3}'::bigint), pg_catalog.{0}(value) "
-      "FROM (SELECT {4}::bigint AS value FROM {5}) v "
-      "WHERE value BETWEEN '{2}'::bigint AND '{3}'::bigint",
-      sequence.increment > 0 ? "max" : "min", sequence.increment, sequence.minimum,
-      sequence.maximum, quote_identifier(column.name), kCheckedRowsName);
+      "SELECT pg_catalog.{0}(value) FILTER (WHERE value::numeric + '{1}'::bigint {3}), "
+      "pg_catalog.{0}(value) FILTER (WHERE value::numeric + '{2}'::bigint {3}), "
+      "pg_catalog.{0}(value) FROM (SELECT {4}::bigint AS value FROM {5}) v WHERE value {3}",
+      is_ascending ? "max" : "min", margins[0], margins[1], bounds, quote_identifier(column.name),
+      kCheckedRowsName);
   const StatementContext query_context =
       make_check_context(context, {table.version->definition, table.version});
   CO_ASSIGN_OR_RETURN(const auto plan, co_await context.planner->prepare(sql, {}, query_context));
@@ -50,11 +61,12 @@ Task<Result<std::optional<SequencePosition>>> find_column_position(
     const auto* integer = std::get_if<std::int64_t>(&value);
     return integer != nullptr ? std::optional(SequencePosition{*integer, true}) : std::nullopt;
   };
-  const std::optional<SequencePosition> position = get_position(0);
-  const std::optional<SequencePosition> last_position = get_position(1);
-  const bool reaches_limit =
-      position && last_position && get_next_value(sequence, *position) == last_position->value;
-  co_return reaches_limit ? last_position : position;
+  for (std::size_t index = 0; index < margins.size(); ++index) {
+    const std::optional<SequencePosition> position = get_position(index);
+    if (!position || !precedes_value(sequence, limit, position->value + 2 * Int128{margins[index]}))
+      co_return position;
+  }
+  co_return get_position(margins.size());
 }
 
 /// Returns the counters that the open transaction has given the sequence `id`.
