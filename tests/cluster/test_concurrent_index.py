@@ -237,6 +237,16 @@ def test_drop_index_stops_the_build(start_index_cluster):
         check_lookups(writer)
 
 
+def test_statement_waits_for_a_renamed_index(start_index_cluster):
+    cluster = start_index_cluster()
+    with cluster.connect() as writer:
+        with hold_build(cluster, create_lines(cluster)) as (_, build):
+            writer.execute("ALTER INDEX lines_code RENAME TO new_name")
+        build.result()
+        writer.execute("ALTER INDEX new_name RENAME TO lines_code")
+        assert is_index_valid(writer)
+
+
 def test_statement_reports_a_missing_block(start_cluster):
     cluster = start_cluster(*OPTIONS, "--migration-interval=10ms", replicas=0)
     block = create_lines(cluster)

@@ -1,5 +1,7 @@
 #include "sql/session/index_build_wait.h"
 
+#include <algorithm>
+
 #include "catalog/index_progress.h"
 #include "maintenance/table_job_runner.h"
 #include "sql/session/session_state.h"
@@ -9,36 +11,58 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 
+/// An index has no ID, so a new name for the same columns is taken for a rename.
+struct AwaitedIndex {
+  /// Returns the index in the next `definition` of its table, or null if it is dropped.
+  const IndexDefinition* find_index(const TableDefinition& definition) {
+    const std::vector<IndexDefinition>& indexes = definition.indexes;
+    const auto former = std::ranges::find(last_indexes, name, &IndexDefinition::name);
+    auto index = std::ranges::find(indexes, name, &IndexDefinition::name);
+    if (index == indexes.end() && former != last_indexes.end()) {
+      index = std::ranges::find_if(indexes, [&](const IndexDefinition& other) {
+        return other.columns == former->columns &&
+               !std::ranges::contains(last_indexes, other.name, &IndexDefinition::name);
+      });
+    }
+    if (index == indexes.end()) return nullptr;
+    name = index->name;
+    last_indexes = indexes;
+    return &*index;
+  }
+
+  std::string name;
+  /// Those of the last definition that had it.
+  std::vector<IndexDefinition> last_indexes;
+};
+
 Task<Result<bool>> is_index_valid(const SessionServices& services, TableId table,
-                                  const std::string& index_name, const Interruption& interruption) {
+                                  AwaitedIndex& awaited, const Interruption& interruption) {
   const std::shared_ptr<const CatalogSnapshot> snapshot = services.catalog.get_snapshot();
   if (const TableEntry* entry = snapshot->find_table(table)) {
     const CacheReader reader = services.catalog.make_reader(&interruption);
     CO_ASSIGN_OR_RETURN(const auto version, co_await load_table_version(reader, entry->version,
                                                                         RequestClass::kCollection));
-    for (const IndexDefinition& index : version->definition->indexes) {
-      if (index.name == index_name)
-        co_return is_index_finished(version->partitions, index.columns.front());
-    }
+    if (const IndexDefinition* index = awaited.find_index(*version->definition))
+      co_return is_index_finished(version->partitions, index->columns.front());
   }
   co_return make_error(ErrorCode::kUndefinedObject, "index \"{}\" was dropped during its build",
-                       index_name);
+                       awaited.name);
 }
 
-Task<Status> poll_index(const SessionServices& services, TableId table,
-                        const std::string& index_name, const Interruption& interruption) {
+Task<Status> poll_index(const SessionServices& services, TableId table, AwaitedIndex& awaited,
+                        const Interruption& interruption) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const bool is_valid,
-                        co_await is_index_valid(services, table, index_name, interruption));
+                        co_await is_index_valid(services, table, awaited, interruption));
     if (is_valid) co_return Status();
     CO_RETURN_IF_ERROR(interruption.check());
     if (services.replication.get_role() != ServerRole::kPrimary) {
       co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                            "cannot finish index \"{}\": this server is no longer the primary",
-                           index_name);
+                           awaited.name);
     }
     if (const Status status = co_await services.table_jobs->request_work(table); !status) {
-      co_return make_error(ErrorCode::kIoError, "cannot finish index \"{}\": {}", index_name,
+      co_return make_error(ErrorCode::kIoError, "cannot finish index \"{}\": {}", awaited.name,
                            status.error().message);
     }
     co_await sleep_for(kPollInterval);
@@ -49,9 +73,12 @@ Task<Status> poll_index(const SessionServices& services, TableId table,
 
 Task<Status> commit_and_wait_for_index(SessionState& session, TableId table,
                                        std::string index_name) {
+  AwaitedIndex awaited{
+      std::move(index_name),
+      session.transaction.find_writer()->get_write_set().find_version(table)->definition->indexes};
   CO_RETURN_IF_ERROR(co_await session.commit_transaction());
-  Status status = co_await poll_index(session.services, table, index_name,
-                                      *session.activity.get_interruption());
+  Status status =
+      co_await poll_index(session.services, table, awaited, *session.activity.get_interruption());
   // The commit of this empty transaction moves fenceline_commit_lsn() past the last step.
   if (status) status = session.transaction.get_writer("CREATE INDEX").transform([](const auto&) {});
   if (status) status = co_await session.commit_transaction();
@@ -63,7 +90,7 @@ Task<Status> commit_and_wait_for_index(SessionState& session, TableId table,
     status.error().detail = fmt::format(
         "Index \"{}\" exists, and is invalid until the primary has built it. DROP INDEX stops the "
         "build.",
-        index_name);
+        awaited.name);
   }
   co_return status;
 }
