@@ -159,3 +159,30 @@ def test_conditions_guard_an_expansion_that_stays_in_its_join(connections, query
     query = query.format("notes JOIN jsonb_array_elements(body) e ON e <> '1' WHERE kind = 'list'")
     connection, reference = connections
     assert connection.execute(query).fetchall() == reference.execute(query).fetchall()
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "notes, jsonb_array_elements(body) e",
+        "batches b (batch_id), notes, jsonb_array_elements(body) e",
+        "notes, LATERAL (SELECT notes.id + 1 AS next_id) l, jsonb_array_elements(body) e",
+        "notes, jsonb_array_elements(body) e JOIN batches b (batch_id) ON e <> '1'",
+        "notes, jsonb_array_elements(body) f, jsonb_array_elements(f) WITH ORDINALITY e (e)",
+    ],
+    ids=["adjacent", "second_table", "lateral", "join", "nested"],
+)
+def test_conditions_guard_an_expansion_after_a_comma(connections, source):
+    rows = f"{source} WHERE jsonb_typeof(body) = 'array'"
+    if " f," in source:
+        rows += " AND jsonb_typeof(f) = 'array'"
+    connection, reference = connections
+    for query in [
+        f"SELECT id, e::text FROM {rows} ORDER BY 1, 2",
+        f"SELECT id, e::text FROM {rows} ORDER BY 1, 2 FOR UPDATE OF notes",
+        f"SELECT (SELECT count(*) FROM {rows} AND id <= n) FROM generate_series(1, 5) n ORDER BY n",
+        f"SELECT n FROM generate_series(1, 5) n WHERE EXISTS (SELECT FROM {rows} AND id = n)",
+        f"UPDATE batches t SET id = t.id FROM {rows} AND notes.id > t.id RETURNING t.id",
+    ]:
+        actual, expected = (sorted(session.execute(query)) for session in (connection, reference))
+        assert actual == expected, query

@@ -292,15 +292,31 @@ std::string print_item(const BoundFrom& item, Bound filter, Printer& printer) {
   return std::move((printer.sources[item.source] = print_source(item, printer)).sql);
 }
 
+/// Returns the number of `items` before the last that expands one of their documents in a lateral
+/// join.
+std::size_t count_lateral_inputs(std::span<const BoundFrom* const> items, const Printer& printer) {
+  std::size_t input_count = 0;
+  for (std::size_t index = 1; index < items.size(); ++index) {
+    if (can_move_expansion(printer) && items[index]->kind != BoundFromKind::kJoin) continue;
+    visit_sources(items.subspan(index, 1), [&](const BoundFrom& source) {
+      if (reads_document(source, items.first(index))) input_count = index;
+    });
+  }
+  return input_count;
+}
+
 }  // namespace
 
 std::string print_from(std::span<const BoundFrom* const> items, Printer& printer, Bound filter) {
+  const std::size_t guarded_count = count_lateral_inputs(items, printer);
   std::string sql;
   for (std::size_t index = 0; index < items.size(); ++index) {
     if (can_move_expansion(printer) && reads_document(*items[index], items.first(index))) {
       sql = expand_document(items.first(index + 1), sql, {&filter, 1}, false, printer);
     } else {
-      sql += (sql.empty() ? "" : ", ") + print_item(*items[index], filter, printer);
+      std::string item = print_item(*items[index], filter, printer);
+      if (index < guarded_count) item = guard_input(items[index], item, filter, printer);
+      sql += (sql.empty() ? "" : ", ") + item;
     }
   }
   return sql;
