@@ -2,9 +2,9 @@
 
 - State: partly fixed
 - Test: `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql`
-- Change: Volatile functions such as `random()` work in correlated subqueries, `FROM` functions, group, sort and window keys and row comparisons. So do a varying `ntile` argument, an infinite or computed zero `RANGE` offset, quotation markers in `substring`, and grouping sets over a value and its cast or over an outer column.
+- Change: Volatile functions such as `random()` work in correlated subqueries, `FROM` functions, group, sort and window keys and row comparisons. So do a varying `ntile` argument, an infinite or computed zero `RANGE` offset, quotation markers in `substring`, grouping sets over a value and its cast or over an outer column, and a repeated empty grouping set in a correlated subquery.
 - Upgrade: Rewrite queries that use a volatile function in a position that docs/sql-functions.md lists as unsupported: compute the value in a top-level `WITH` query, or in a subquery in `FROM` of the outer query.
-- Known issue: These fail with 0A000: `random()` and other volatile functions in the positions that docs/sql-functions.md lists, such as a shared `WITH` query inside a correlated subquery, and a repeated empty grouping set in a correlated subquery. Compute the value in a top-level `WITH` query or in the outer query, and use `UNION ALL` for the repeated set.
+- Known issue: These fail with 0A000: `random()` and other volatile functions in the positions that docs/sql-functions.md lists, such as a shared `WITH` query inside a correlated subquery. Compute the value in a top-level `WITH` query or in the outer query.
 
 **Found by** a model-run comparison of the documents with those of release 1.
 
@@ -22,11 +22,14 @@ and the sort compute repeated operands once (`volatile_functions.sql`, `window_a
 the two split offsets (`strings.sql`). Of 1,200 random queries with volatile conditions and window keys, and
 1,500 random patterns, none gave another result than PostgreSQL, other than 0A000.
 
+For an empty input, the join of a correlated subquery restores only one empty grouping set. So `GROUP BY` lists one, and a projection
+copies its row (`grouping_sets.sql`). Of 1,500 generated queries, 1,202 are no longer refused, and none differs from PostgreSQL other than by 0A000.
+
 What remains: PostgreSQL's plan decides how often an uncorrelated input of a correlated subquery runs, so no
 one answer matches it. A volatile `WITH` query there cannot be copied for each reference, so it is
 inlined only as the one `FROM` item of its own query (`test_correlated_with_query_runs_once_for_each_outer_row`). A subquery that
 reads only columns from further out, or none within a recursive term, must run less often than DuckDB's join
-runs it. For an empty input, that join restores one empty grouping set, not several.
+runs it.
 
 **Cost.** A volatile correlated subquery processes its inner rows for each outer row. `substring` with markers
 can take time quadratic in the text's length, and can be cancelled.

@@ -8,7 +8,6 @@ QUERIES = {
         "SELECT (SELECT r + n FROM (SELECT floor(random()) r) u) FROM t",
         "SELECT (WITH w AS (SELECT n + floor(random()) r) SELECT sum(r) FROM w, w v (s)) FROM t",
         "SELECT n FROM t WHERE (floor(random()), n) IN (SELECT 0, 2)",
-        "SELECT c FROM t, LATERAL (SELECT count(*) c WHERE n > 1 GROUP BY GROUPING SETS ((), ()))",
     ],
 }
 

@@ -95,8 +95,6 @@ REFUSED_QUERIES = [
     "SELECT id + 1, id + 1 FROM accounts GROUP BY ROLLUP (2, id + 1)",
     "SELECT (SELECT count(a)) FROM accounts a",
     "SELECT (SELECT GROUPING(a.region)) FROM accounts a GROUP BY ROLLUP (region)",
-    "SELECT t.* FROM accounts a, LATERAL (SELECT count(*) FROM lines WHERE account_id = -a.id "
-    "GROUP BY GROUPING SETS ((), ROLLUP (quantity))) t",
     "SELECT INTERVAL '2147483647 months 2147483647 days 9223372036854775807 microseconds'",
     "SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN 4 FOLLOWING AND 1 FOLLOWING EXCLUDE TIES) "
     "FROM accounts",

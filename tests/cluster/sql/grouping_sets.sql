@@ -60,3 +60,8 @@ SELECT (id, parent_id) < (5, 1) FROM accounts GROUP BY ROLLUP (parent_id, id < 5
 SELECT name, upper(name), label FROM (SELECT name, name::text label FROM accounts) t GROUP BY CUBE (name, label);
 SELECT label, coalesce(region, 'all'), count(*) FROM (SELECT 'all' label, region FROM accounts) t GROUP BY ROLLUP (label, region);
 SELECT t.* FROM accounts a, LATERAL (SELECT coalesce(k, 0), count(*) OVER (PARTITION BY k) FROM (SELECT a.id k FROM lines) s GROUP BY ROLLUP (k) HAVING k IS NULL OR k > 5) t;
+SELECT n, c FROM generate_series(1, 3) n, LATERAL (SELECT count(*) c WHERE n > 1 GROUP BY GROUPING SETS ((), ())) l;
+SELECT n, l.* FROM generate_series(0, 3) n, LATERAL (SELECT id % 2, GROUPING(id % 2), sum(id), count(*) OVER () FROM lines WHERE id <= n GROUP BY ROLLUP (id % 2), GROUPING SETS ((), ())) l;
+SELECT n, ARRAY(SELECT count(*) FROM lines WHERE id <= n GROUP BY GROUPING SETS ((), id, (), ()) HAVING count(*) <> 2 ORDER BY 1 LIMIT 4) FROM generate_series(0, 3) n;
+SELECT (SELECT count(*) FROM lines WHERE id > n GROUP BY GROUPING SETS ((), ())) FROM generate_series(1, 3) n;
+SELECT t.* FROM accounts a, LATERAL (SELECT count(*) FROM lines WHERE account_id = -a.id GROUP BY GROUPING SETS ((), ROLLUP (quantity))) t;

@@ -44,6 +44,12 @@ class SelectPrinter {
   void project_grouping_inputs();
   std::string print_group_key(std::size_t index);
   std::string print_group_by();
+  std::ptrdiff_t count_empty_sets() const {
+    return std::ranges::count(query_.grouping_sets, 0U, &std::vector<std::uint32_t>::size);
+  }
+  /// For an empty input, the join of a correlated query restores the row of only one empty grouping
+  /// set. So GROUP BY lists one, and `project_groups` copies its row.
+  bool copies_empty_set() const { return query_.is_correlated() && count_empty_sets() > 1; }
   bool needs_row_count(QueryUse use) const;
   void print_having(QueryUse use);
   /// Completes the grouping in a subquery, so that further projections can follow it.
@@ -157,7 +163,9 @@ std::string SelectPrinter::print_group_by() {
     return keys.empty() ? "" : fmt::format(" GROUP BY {}", fmt::join(keys, ", "));
   const auto get_key = [&](std::uint32_t index) -> const std::string& { return keys[index]; };
   std::vector<std::string> sets;
+  bool has_empty_set = false;
   for (const std::vector<std::uint32_t>& set : query_.grouping_sets) {
+    if (set.empty() && std::exchange(has_empty_set, true) && copies_empty_set()) continue;
     sets.push_back(fmt::format("({})", fmt::join(set | std::views::transform(get_key), ", ")));
     printer_.count_printed_bytes(sets.back().size());
   }
@@ -168,10 +176,7 @@ std::string SelectPrinter::print_group_by() {
 /// otherwise omits the group of an empty input, which is right only for a subquery whose value is
 /// an aggregate. Without any aggregate, it returns one row for several empty grouping sets.
 bool SelectPrinter::needs_row_count(QueryUse use) const {
-  const bool repeats_empty_set =
-      std::ranges::count(query_.grouping_sets, 0U, &std::vector<std::uint32_t>::size) > 1;
-  if (repeats_empty_set && query_.is_correlated())
-    throw_unsupported("a repeated empty grouping set in a correlated subquery");
+  const bool repeats_empty_set = count_empty_sets() > 1;
   const bool has_keys = !query_.group_keys.empty();
   if (repeats_empty_set || (query_.is_grouped && !has_keys && !level_.calls_aggregates))
     return true;
@@ -206,7 +211,15 @@ void SelectPrinter::project_groups() {
   print_having(QueryUse::kRows);
   level_.projected_values = std::move(values);
   visit_sources(query_.from, [&](const BoundFrom& item) { printer_.sources[item.source] = {}; });
-  project_values({}, printer_);
+  if (!copies_empty_set()) return void(project_values({}, printer_));
+  // Without input rows, GROUPING is NULL.
+  TypedSql is_empty_set{"true", kBooleanType};
+  for (const std::string& key : level_.group_keys)
+    is_empty_set.sql += fmt::format(" AND GROUPING({}) IS DISTINCT FROM 0", key);
+  is_empty_set = project_values({is_empty_set}, printer_)[0];
+  project_values({make_sql(kBigintType, "unnest(range(CASE WHEN {} THEN {} ELSE 1 END))",
+                           is_empty_set.sql, count_empty_sets())},
+                 printer_);
 }
 
 std::vector<Bound> SelectPrinter::find_unrepeatable_outputs() const {
@@ -482,9 +495,10 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
   }
   const bool projects_groups =
       query_.is_grouped &&
-      (defers_effects() || !unrepeatable_outputs.empty() || !volatile_arrays.empty() ||
-       std::ranges::any_of(window_calls,
-                           [&](Bound call) { return needs_projected_inputs(*call, query_); }));
+      (copies_empty_set() || defers_effects() || !unrepeatable_outputs.empty() ||
+       !volatile_arrays.empty() || std::ranges::any_of(window_calls, [&](Bound call) {
+         return needs_projected_inputs(*call, query_);
+       }));
   if (projects_groups) project_groups();
   project_window_inputs(window_calls, printer_);
   project_expressions(unrepeatable_outputs, printer_);
