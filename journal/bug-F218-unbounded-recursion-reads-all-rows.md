@@ -13,5 +13,8 @@
 for a deciding or an unknown result, and ends no later than the first. The other forms need a join that reads its inner
 input only as far as necessary, which DuckDB lacks.
 
+**Failed attempt.** A copy of the recursion inside the `EXISTS`, whose recursive term stops at a matching row, ends the correlated case. But it runs for each outer row:
+written out in SQL, a bounded recursion of 1,000 rows for 50,000 outer rows took 0.7 s instead of 0.05 s, and that grows with the product. Nothing tells a bounded recursion from an unbounded one, so it was not adopted.
+
 **Cost.** Such an `ANY` computes its part of the recursion twice. A correlated `EXISTS` and a shared join still run
 until their timeout.

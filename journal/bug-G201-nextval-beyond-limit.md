@@ -11,6 +11,9 @@
 
 **Fix.** The optimizer gives a volatile session function one row at a time if a `LIMIT` or `EXISTS` can end its pipeline
 (`split_into_single_rows`). A volatile `WITH` query that only the `FROM` of its own limited query reads is inlined.
+DuckDB starts the later inputs of a `UNION ALL` even if the limit has all its rows, so each took one value. A counter below the limit now ends them before their first call.
+
+**Failed attempt.** That counter cannot serve the remaining forms. In a correlated subquery the limit is a filter on a window, above the rows of all outer rows, and a shared `WITH` query is complete before its first reader starts.
 
 **Cost.** Such a query passes single rows up to its limit: 1.9 s instead of 0.8 s for 200,000 rows, in one run. Values are still skipped in a correlated subquery, a shared
-`WITH` query, `VALUES` and the later inputs of `UNION ALL`.
+`WITH` query, `VALUES`, and a `UNION ALL` with an input that sorts or aggregates. Of 700 generated unions, 151 now take the values of PostgreSQL, and 174 still differ.

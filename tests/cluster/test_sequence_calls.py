@@ -533,6 +533,11 @@ NUMBERS = "SELECT nextval('s') v, n FROM generate_series(1, 5000) n"
         f"WITH w AS ({NUMBERS}) SELECT * FROM w WHERE n > 3 LIMIT 2",
         f"WITH w AS MATERIALIZED ({NUMBERS} ORDER BY n DESC) SELECT * FROM w LIMIT 2",
         f"WITH w AS ({NUMBERS}) SELECT count(*) FROM w LIMIT 2",
+        f"{NUMBERS} UNION ALL {NUMBERS} UNION ALL {NUMBERS} LIMIT 2",
+        f"{NUMBERS} UNION ALL {NUMBERS} UNION ALL {NUMBERS} LIMIT 2 OFFSET 4999",
+        f"SELECT * FROM (({NUMBERS} LIMIT 2) UNION ALL ({NUMBERS} LIMIT 2)) q LIMIT 2",
+        "SELECT 7 UNION ALL SELECT nextval('s') LIMIT 1",
+        "SELECT EXISTS (SELECT UNION ALL SELECT WHERE nextval('s') > 0)",
     ],
 )
 def test_limit_ends_the_calls_of_nextval(connections, query):
@@ -546,6 +551,7 @@ def test_limit_ends_the_calls_of_nextval(connections, query):
         "SELECT count(*) FROM (SELECT * FROM (SELECT id FROM jobs WHERE {0}) q LIMIT 2) l",
         "WITH w AS (SELECT id, {0} AS is_locked FROM jobs ORDER BY id) "
         "SELECT id FROM w WHERE is_locked LIMIT 2",
+        "SELECT id FROM jobs WHERE id = 7 AND {0} UNION ALL SELECT id FROM jobs WHERE {0} LIMIT 1",
         "DELETE FROM jobs WHERE id IN (SELECT * FROM (SELECT id FROM jobs WHERE {0}) q LIMIT 2)",
     ],
 )

@@ -15,9 +15,11 @@ struct ChunkPosition final : duckdb::OperatorState {
 
 class PhysicalSingleRows final : public duckdb::PhysicalOperator {
  public:
-  PhysicalSingleRows(duckdb::PhysicalPlan& plan, duckdb::PhysicalOperator& input)
+  PhysicalSingleRows(duckdb::PhysicalPlan& plan, duckdb::PhysicalOperator& input,
+                     std::function<bool()> is_finished)
       : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, input.GetTypes(),
-                         input.estimated_cardinality) {
+                         input.estimated_cardinality),
+        is_finished_(std::move(is_finished)) {
     children.push_back(input);
   }
 
@@ -31,12 +33,16 @@ class PhysicalSingleRows final : public duckdb::PhysicalOperator {
   duckdb::OperatorResultType Execute(duckdb::ExecutionContext&, duckdb::DataChunk& input,
                                      duckdb::DataChunk& output, duckdb::GlobalOperatorState&,
                                      duckdb::OperatorState& state) const override {
+    if (is_finished_ && is_finished_()) return duckdb::OperatorResultType::FINISHED;
     duckdb::idx_t& next_row = state.Cast<ChunkPosition>().next_row;
     if (next_row < input.size()) output.Slice(input, duckdb::SelectionVector(next_row++, 1), 1);
     if (next_row < input.size()) return duckdb::OperatorResultType::HAVE_MORE_OUTPUT;
     next_row = 0;
     return duckdb::OperatorResultType::NEED_MORE_INPUT;
   }
+
+ private:
+  const std::function<bool()> is_finished_;
 };
 
 struct RowCount final : duckdb::GlobalOperatorState {
@@ -123,10 +129,12 @@ duckdb::unique_ptr<duckdb::LogicalOperator> keep_chunk_order(
 }
 
 duckdb::unique_ptr<duckdb::LogicalOperator> split_into_single_rows(
-    duckdb::unique_ptr<duckdb::LogicalOperator> input) {
+    duckdb::unique_ptr<duckdb::LogicalOperator> input, std::function<bool()> is_finished) {
   return duckdb::make_uniq<LogicalChunkControl>(
-      std::move(input), [](auto& planner, auto& rows) -> duckdb::PhysicalOperator& {
-        return planner.template Make<PhysicalSingleRows>(rows);
+      std::move(input),
+      [is_finished = std::move(is_finished)](auto& planner,
+                                             auto& rows) -> duckdb::PhysicalOperator& {
+        return planner.template Make<PhysicalSingleRows>(rows, is_finished);
       });
 }
 

@@ -12,9 +12,10 @@ duckdb::unique_ptr<duckdb::LogicalOperator> keep_chunk_order(
     duckdb::unique_ptr<duckdb::LogicalOperator> input);
 
 /// Returns the rows of `input` in chunks of one row, on one thread. A limit in the same pipeline
-/// then ends it before the operators in between have seen a further row.
+/// then ends it before the operators in between have seen a further row. It also ends once
+/// `is_finished` returns true, unless that is empty.
 duckdb::unique_ptr<duckdb::LogicalOperator> split_into_single_rows(
-    duckdb::unique_ptr<duckdb::LogicalOperator> input);
+    duckdb::unique_ptr<duckdb::LogicalOperator> input, std::function<bool()> is_finished);
 
 using RowCountCallback = std::function<void(duckdb::ClientContext&)>;
 

@@ -1,6 +1,7 @@
 #include "sql/engine/optimizer/evaluation_order.h"
 
 #include <algorithm>
+#include <atomic>
 #include <duckdb/function/aggregate_function.hpp>
 #include <duckdb/main/config.hpp>
 #include <duckdb/optimizer/optimizer.hpp>
@@ -177,15 +178,52 @@ bool has_limited_input(const duckdb::LogicalOperator& plan, bool is_limited) {
   }
 }
 
+/// Returns how many input rows `plan` reads, if it is a limit with constant bounds.
+std::optional<std::size_t> find_input_limit(const duckdb::LogicalOperator& plan) {
+  using enum duckdb::LimitNodeType;
+  if (plan.type != LogicalOperatorType::LOGICAL_LIMIT) return std::nullopt;
+  const auto& limit = plan.Cast<duckdb::LogicalLimit>();
+  if (limit.limit_val.Type() != CONSTANT_VALUE) return std::nullopt;
+  if (limit.offset_val.Type() == UNSET) return limit.limit_val.GetConstantValue();
+  if (limit.offset_val.Type() != CONSTANT_VALUE) return std::nullopt;
+  return limit.limit_val.GetConstantValue() + limit.offset_val.GetConstantValue();
+}
+
+/// The limits above an operator.
+struct EnclosingLimits {
+  bool can_end_input = false;
+  /// A limit within a recursion starts again in each iteration.
+  bool is_in_recursion = false;
+  /// Whether one of them has all its rows, or empty. DuckDB still starts the later inputs of a
+  /// UNION ALL below it.
+  std::function<bool()> is_reached;
+};
+
 /// Makes functions such as nextval() get the rows in their order. DuckDB runs the pipeline of a
 /// barrier as one task, and without buffers that reorder chunks, unless its rows have no order.
 /// Below LIMIT or EXISTS, they get one row at a time, and so none beyond the limit.
 /// `needs_single_rows` requests that everywhere. Returns whether `plan` has such a call.
-bool serialize_session_calls(OperatorPointer& plan, bool is_limited, bool needs_single_rows) {
-  is_limited = has_limited_input(*plan, is_limited);
+bool serialize_session_calls(OperatorPointer& plan, EnclosingLimits limits,
+                             bool needs_single_rows) {
+  limits.can_end_input = has_limited_input(*plan, limits.can_end_input);
+  limits.is_in_recursion |= plan->type == LogicalOperatorType::LOGICAL_RECURSIVE_CTE;
+  const std::optional<std::size_t> row_count =
+      limits.is_in_recursion ? std::nullopt : find_input_limit(*plan);
+  // Each execution has a plan of its own.
+  std::shared_ptr<std::atomic<bool>> has_all_rows;
+  if (row_count) {
+    has_all_rows = std::make_shared<std::atomic<bool>>();
+    limits.is_reached = [has_all_rows, is_outer_reached = std::move(limits.is_reached)] {
+      return *has_all_rows || (is_outer_reached && is_outer_reached());
+    };
+  }
   bool is_found = false;
   for (OperatorPointer& child : plan->children)
-    is_found |= serialize_session_calls(child, is_limited, needs_single_rows);
+    is_found |= serialize_session_calls(child, limits, needs_single_rows);
+  if (is_found && row_count) {
+    plan->children[0] = call_at_row_count(std::move(plan->children[0]), *row_count,
+                                          [has_all_rows](auto&) { *has_all_rows = true; });
+  }
   if (is_found && plan->type == LogicalOperatorType::LOGICAL_UNION)
     plan->Cast<duckdb::LogicalSetOperation>().allow_out_of_order = false;
   const auto needs_order = [&](const ExpressionPointer& expression) {
@@ -195,8 +233,8 @@ bool serialize_session_calls(OperatorPointer& plan, bool is_limited, bool needs_
   if (plan->children.size() != 1 || std::ranges::none_of(plan->expressions, needs_order))
     return is_found;
   add_barrier(plan->children[0]);
-  if (is_limited || needs_single_rows)
-    plan->children[0] = split_into_single_rows(std::move(plan->children[0]));
+  if (limits.can_end_input || needs_single_rows)
+    plan->children[0] = split_into_single_rows(std::move(plan->children[0]), limits.is_reached);
   return true;
 }
 
@@ -254,7 +292,7 @@ void restrict_evaluation_order(duckdb::DatabaseInstance& database) {
     preserve_element_order(plan);
     const bool needs_single_rows = has_interleaved_sequence_calls(*plan);
     report_reordered_sequence_writes(*plan);
-    serialize_session_calls(plan, false, needs_single_rows);
+    serialize_session_calls(plan, {}, needs_single_rows);
   };
 }
 
