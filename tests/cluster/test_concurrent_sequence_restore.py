@@ -83,6 +83,26 @@ def test_cursor_that_precedes_the_commit_cannot_reach_the_restored_values(sessio
     other.execute("ROLLBACK")
 
 
+@pytest.mark.parametrize(
+    "replacement",
+    [
+        "CREATE TABLE t_new (id serial); DROP TABLE t; ALTER TABLE t_new RENAME TO t",
+        "TRUNCATE t; ALTER TABLE t ADD n serial, DROP id; ALTER TABLE t RENAME n TO id",
+    ],
+)
+def test_successor_with_another_name_follows_the_values_of_other_sessions(cluster, replacement):
+    schema = f"test_{uuid.uuid4().hex}"
+    options = f"-c search_path={schema}"
+    with cluster.connect(options=options) as restorer, cluster.connect(options=options) as other:
+        restorer.execute(f"CREATE SCHEMA {schema}; CREATE TABLE t (id serial)")
+        restorer.execute("INSERT INTO t SELECT FROM generate_series(1, 3)")
+        lsn = fetch_value(restorer, "SELECT fenceline_commit_lsn()")
+        restorer.execute(f"BEGIN; {replacement}; RESTORE TABLE t FOR SYSTEM_VERSION AS OF {lsn}")
+        values = take_values(other)
+        restorer.execute("COMMIT")
+        assert fetch_value(restorer, "INSERT INTO t DEFAULT VALUES RETURNING id") > max(values)
+
+
 def test_restore_leaves_the_sequence_copy_of_another_table(cluster):
     schema = f"test_{uuid.uuid4().hex}"
     insertion = "INSERT INTO {} (n) VALUES (1) RETURNING id"

@@ -1,5 +1,6 @@
 #include "sql/query/restored_counters.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "transaction/table_editor.h"
@@ -13,6 +14,25 @@ const SequenceDefinition* find_sequence(const std::optional<TableState>& relatio
   return &*relation->version->definition->sequence;
 }
 
+/// The names of a table and of one of its columns.
+using ColumnName = std::pair<QualifiedName, std::string>;
+
+/// Returns the column that owns `sequence`, in the `state` of a table that `transaction` has
+/// opened.
+std::optional<ColumnName> find_owning_column(const Transaction& transaction,
+                                             const SequenceDefinition& sequence,
+                                             std::optional<TableState> OpenTable::* state) {
+  const auto& tables = transaction.get_write_set().get_tables();
+  const auto entry = tables.find(sequence.owning_table);
+  if (entry == tables.end()) return std::nullopt;
+  const std::optional<TableState>& table = entry->second.*state;
+  if (!table) return std::nullopt;
+  const auto& columns = table->version->definition->columns;
+  const auto column = std::ranges::find(columns, sequence.owning_column, &ColumnDefinition::id);
+  if (column == columns.end()) return std::nullopt;
+  return ColumnName(table->entry.name, column->name);
+}
+
 /// A committed counter that the commit of a transaction replaces by that of `relation`.
 struct Succession {
   SequenceDefinition former;
@@ -24,12 +44,15 @@ std::vector<Succession> list_successions(const Transaction& transaction) {
   const auto& tables = transaction.get_write_set().get_tables();
   std::multimap<TableId, const SequenceDefinition*> dropped_by_original_id;
   std::map<QualifiedName, const SequenceDefinition*> dropped_by_name;
+  std::multimap<std::optional<ColumnName>, const SequenceDefinition*> dropped_by_column;
   for (const auto& [id, table] : tables) {
     const SequenceDefinition* former = find_sequence(table.base);
     if (former == nullptr || table.current) continue;
     dropped_by_original_id.emplace(former->original_id != TableId() ? former->original_id : id,
                                    former);
     dropped_by_name.emplace(table.base.value().entry.name, former);
+    if (const auto column = find_owning_column(transaction, *former, &OpenTable::base))
+      dropped_by_column.emplace(column, former);
   }
   std::vector<Succession> successions;
   for (const auto& [id, table] : tables) {
@@ -46,6 +69,9 @@ std::vector<Succession> list_successions(const Transaction& transaction) {
     if (namesake != dropped_by_name.end()) add_succession(namesake->second);
     const auto [first, end] = dropped_by_original_id.equal_range(sequence->original_id);
     for (auto entry = first; entry != end; ++entry) add_succession(entry->second);
+    const auto [first_owned, end_owned] = dropped_by_column.equal_range(
+        find_owning_column(transaction, *sequence, &OpenTable::current));
+    for (auto entry = first_owned; entry != end_owned; ++entry) add_succession(entry->second);
   }
   return successions;
 }
