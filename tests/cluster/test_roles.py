@@ -109,6 +109,16 @@ def test_metadata_has_domain_constraints_and_referenced_tables(system):
         assert admin.execute(tables).fetchone() == (1,)
 
 
+def test_metadata_has_the_not_null_constraint_of_a_domain(system):
+    with system.connect() as admin:
+        admin.execute("CREATE DOMAIN required AS int NOT NULL; CREATE DOMAIN optional AS int")
+        checks = """SELECT constraint_schema::text, constraint_name::text, check_clause::text
+            FROM information_schema.check_constraints
+            WHERE constraint_name ~ '^(required|optional)'"""
+        rows = admin.execute(checks).fetchall()
+        assert rows == [("public", "required_not_null", "VALUE IS NOT NULL")]
+
+
 def test_domain_violation_names_the_data_type(cluster):
     with cluster.connect() as admin:
         admin.execute("CREATE SCHEMA types")

@@ -163,9 +163,13 @@ std::vector<SystemView> declare_derived_views() {
                                     kConstraintName),
                         "JOIN pg_constraint k ON conrelid = c.oid AND contype IN ('c', 'n')") +
                         fmt::format(R"(
-              UNION ALL SELECT {}, conbin::varchar FROM pg_constraint
+              UNION ALL SELECT {0}, conbin::varchar FROM pg_constraint
               JOIN pg_namespace n ON n.oid = connamespace JOIN pg_type t ON t.oid = contypid
-              WHERE pg_has_role(typowner, 'USAGE'))",
+              WHERE pg_has_role(typowner, 'USAGE')
+              UNION ALL SELECT {0}, 'VALUE IS NOT NULL'::varchar
+              FROM (SELECT (typname || '_not_null')::name AS conname, typnamespace FROM pg_type
+                    WHERE typnotnull AND pg_has_role(typowner, 'USAGE')) t
+              JOIN pg_namespace n ON n.oid = typnamespace)",
                                     kConstraintName)),
       declare_query({"information_schema", "views"}, R"(
           SELECT table_catalog, table_schema, table_name, definition::varchar AS view_definition,
