@@ -4,8 +4,21 @@
 #include <utility>
 
 #include "common/inactive_memory_scope.h"
+#include "transaction/row_buffer.h"
 
 namespace fenceline {
+namespace {
+
+/// An estimate for the entries of one lock in its `LockSet` and in the `LockTable`.
+constexpr std::size_t kKeyLockOverhead = 352;
+
+std::size_t measure_key_lock(const LockTarget& target) {
+  if (target.kind != LockKind::kKey && target.kind != LockKind::kRowChange) return 0;
+  return kKeyLockOverhead +
+         2 * (target.name.schema.size() + target.name.name.size() + target.element.size());
+}
+
+}  // namespace
 
 Task<Status> LockSet::acquire_lock(LockTarget target, LockMode mode, LockWaitPolicy policy) {
   if (holds_lock(target, mode)) co_return Status();
@@ -34,9 +47,27 @@ void LockSet::add_lock(LockTarget target, LockMode mode) {
   const bool is_row_lock = target.kind == LockKind::kPartition || target.kind == LockKind::kKey ||
                            target.kind == LockKind::kRowChange ||
                            target.kind == LockKind::kExclusion;
-  const auto lock = modes_.try_emplace(std::move(target)).first;
+  const auto [lock, is_new] = modes_.try_emplace(std::move(target));
+  if (is_new) set_key_lock_size(key_lock_size_ + measure_key_lock(lock->first));
   lock->second |= make_mode_set(mode);
   if (is_row_lock) row_locks_.emplace_back(lock, mode);
+}
+
+void LockSet::set_key_lock_size(std::size_t size) {
+  key_lock_size_ = size;
+  if (!key_lock_memory_ && user_ != nullptr && size >= MemoryReservation::kGranularity) {
+    key_lock_memory_.emplace("row locks", MemoryPriority::kOverdraft)
+        .set_account(std::make_shared<MemoryAccount>(*user_, MemoryAccount::Kind::kSession));
+  }
+  if (key_lock_memory_) std::ignore = key_lock_memory_->resize(size);
+}
+
+bool LockSet::has_memory_for_keys(std::size_t key_count) const {
+  const std::size_t added_size = key_count * kKeyLockOverhead;
+  const std::size_t size = key_lock_size_ + added_size;
+  return size <= MemoryReservation::kMaxSmallSize ||
+         (size <= get_write_memory_size() / 2 &&
+          get_reserved_memory() + added_size <= get_memory_limit(MemoryPriority::kOptional));
 }
 
 bool LockSet::holds_lock(const LockTarget& target, LockMode mode) const {
@@ -61,11 +92,14 @@ void LockSet::release_lock(const LockTarget& target) {
 void LockSet::release_all_locks() {
   row_locks_.clear();
   for (auto& lock : std::exchange(modes_, {})) release_modes(lock, lock.second);
+  set_key_lock_size(0);
 }
 
 void LockSet::release_row_lock(ModeMap::iterator lock, LockMode mode) {
   release_modes(*lock, make_mode_set(mode));
-  if (lock->second == 0) modes_.erase(lock);
+  if (lock->second != 0) return;
+  set_key_lock_size(key_lock_size_ - measure_key_lock(lock->first));
+  modes_.erase(lock);
 }
 
 void LockSet::release_row_locks(std::size_t kept_count) {

@@ -3,7 +3,9 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <optional>
 
+#include "common/memory_account.h"
 #include "transaction/lock_table.h"
 #include "transaction/lock_validator.h"
 
@@ -12,14 +14,16 @@ namespace fenceline {
 /// The locks that one transaction holds.
 class LockSet {
  public:
-  /// `begin_lsn` is the position of the catalog when the transaction of `owner` began.
+  /// `begin_lsn` is the position of the catalog when the transaction of `owner` began. The key
+  /// locks count towards the budget of `user`, which may be null.
   LockSet(LockTable& table, const LockValidator& validator, LockOwner owner, Lsn begin_lsn,
-          const WaitLimits& limits)
+          const WaitLimits& limits, UserMemory* user = nullptr)
       : table_(table),
         validator_(validator),
         lifetime_(validator, owner.transaction.epoch, begin_lsn),
         owner_{owner.transaction, owner.process_id, &lifetime_},
-        limits_(limits) {}
+        limits_(limits),
+        user_(user) {}
   LockSet(const LockSet&) = delete;
   LockSet& operator=(const LockSet&) = delete;
   ~LockSet() { release_all_locks(); }
@@ -48,6 +52,11 @@ class LockSet {
   void release_lock(const LockTarget& target);
   void release_all_locks();
 
+  /// The memory of the locks of keys. `acquire_lock` counts it, but never refuses it.
+  std::size_t get_key_lock_size() const { return key_lock_size_; }
+  /// If this is false, a statement must lock partitions instead of `key_count` further keys.
+  bool has_memory_for_keys(std::size_t key_count) const;
+
   std::size_t get_row_lock_count() const { return row_locks_.size(); }
   /// Releases the locks of partitions and keys that followed the first `kept_count`.
   void release_row_locks(std::size_t kept_count);
@@ -63,6 +72,7 @@ class LockSet {
   using ModeMap = std::map<LockTarget, LockModeSet>;
 
   void add_lock(LockTarget target, LockMode mode);
+  void set_key_lock_size(std::size_t size);
   void release_modes(ModeMap::value_type& lock, LockModeSet modes);
   void release_row_lock(ModeMap::iterator lock, LockMode mode);
 
@@ -71,9 +81,13 @@ class LockSet {
   LockLifetime lifetime_;
   const LockOwner owner_;
   const WaitLimits& limits_;
+  UserMemory* const user_;
   ModeMap modes_;
   /// Of partitions and keys, in the order of their acquisition.
   std::vector<std::pair<ModeMap::iterator, LockMode>> row_locks_;
+  std::size_t key_lock_size_ = 0;
+  /// Absent until `key_lock_size_` reaches its granularity.
+  std::optional<MemoryReservation> key_lock_memory_;
 };
 
 }  // namespace fenceline

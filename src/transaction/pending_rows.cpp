@@ -30,6 +30,18 @@ std::vector<PendingRowSpan> divide_by_partition(PendingRowSpan rows) {
   return parts;
 }
 
+PendingRowList count_rows(PendingRowList rows, const LiveRowSize& live_size) {
+  for (auto& row : rows) {
+    const PendingRow* address = row.get();
+    const std::size_t size = get_row_size(*row);
+    *live_size += size;
+    row = std::shared_ptr<const PendingRow>(
+        address,
+        [owner = std::move(row), live_size, size](const PendingRow*) { *live_size -= size; });
+  }
+  return rows;
+}
+
 std::size_t PendingRows::get_memory_size() const {
   std::size_t size = 0;
   for (const auto& run : runs_) size += run->memory_size;
@@ -63,6 +75,8 @@ PendingRowList PendingRows::take_rows(absl::FunctionRef<bool(std::uint32_t)> is_
   PendingRowList taken;
   PendingRowList kept;
   for (auto& row : list_rows()) (is_selected(row->partition) ? taken : kept).push_back(row);
+  // Savepoints continue to share the runs.
+  if (taken.empty()) return taken;
   runs_.clear();
   add_rows(std::move(kept));
   return taken;

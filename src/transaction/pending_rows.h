@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <memory>
 #include <span>
 #include <vector>
@@ -33,6 +34,12 @@ inline const RowKey& get_row_key(const PendingRowList::value_type& row) { return
 
 /// Divides the sorted `rows` into those of each partition.
 std::vector<PendingRowSpan> divide_by_partition(PendingRowSpan rows);
+
+/// The memory of rows that still exist, whoever keeps them.
+using LiveRowSize = std::shared_ptr<std::atomic<std::size_t>>;
+
+/// Returns pointers to `rows` that count towards `live_size` while they or their copies exist.
+PendingRowList count_rows(PendingRowList rows, const LiveRowSize& live_size);
 
 /// The changes of one table that a transaction has not written to blocks. A copy, as each savepoint
 /// makes, takes logarithmic time.

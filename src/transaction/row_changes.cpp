@@ -87,9 +87,10 @@ Task<Result<bool>> RowChanges::choose_pending_rows() {
   if (std::ranges::all_of(partitions, is_owned)) {
     // Each of a series of small INSERT statements would otherwise rewrite a block.
     if (!is_small || dependency_ != RowDependency::kNoTable) co_return false;
-  } else if (!is_small && table.pending_rows.is_empty() &&
-             std::ranges::none_of(partitions,
-                                  std::bind_front(&RowLocker::holds_keys, &locker, entry_.id))) {
+  } else if (!transaction_.get_locks().has_memory_for_keys(row_count) ||
+             (!is_small && table.pending_rows.is_empty() &&
+              std::ranges::none_of(partitions,
+                                   std::bind_front(&RowLocker::holds_keys, &locker, entry_.id)))) {
     co_return false;
   } else if (!is_small || tables.get_pending_size(entry_.id) > kMaxPendingSize) {
     CO_ASSIGN_OR_RETURN(const bool is_locked,

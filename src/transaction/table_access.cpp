@@ -128,9 +128,7 @@ Task<Status> TableAccess::flush_rows() {
   const auto start_write = [&](std::size_t index) { return flush_table(tables[index]); };
   if (!tables.empty())
     CO_RETURN_IF_ERROR(co_await run_concurrently(tables.size(), kMaxConcurrentTables, start_write));
-  pending_size_ = 0;
-  for (const TableId id : write_set_.get_pending_tables())
-    pending_size_ += write_set_.get_table(id).pending_rows.get_memory_size();
+  pending_size_ = *live_row_size_;
   pending_memory_.shrink(pending_size_);
   co_return Status();
 }

@@ -49,6 +49,8 @@ class TableAccess {
   std::size_t get_pending_size(TableId table) const;
   /// Reserves memory for `size` further bytes of pending rows. Returns false if it is short.
   bool reserve_pending_memory(std::size_t size);
+  /// Includes the replaced rows that savepoints and cursors keep.
+  const LiveRowSize& get_live_row_size() const { return live_row_size_; }
   /// For a new row of a table without a primary key.
   EncodedKey make_row_number();
 
@@ -66,7 +68,8 @@ class TableAccess {
   /// Above the counters of the uploaded objects.
   std::uint32_t next_overlay_counter_ = 1U << 31;
   std::uint64_t next_row_number_ = 0;
-  /// At least the size of all pending rows.
+  const LiveRowSize live_row_size_ = std::make_shared<LiveRowSize::element_type>();
+  /// At least `live_row_size_`.
   std::size_t pending_size_ = 0;
   MemoryReservation pending_memory_{"pending rows", MemoryPriority::kOptional};
 };

@@ -38,7 +38,7 @@ class TableOverlay::Partition final : public ObjectSink {
 
   Task<Result<ObjectReference>> add_object(ObjectKind kind, std::string bytes) override {
     size += bytes.size();
-    CO_RETURN_IF_ERROR(memory_.resize(size));
+    CO_RETURN_IF_ERROR(memory_.resize(size + rows.size() * sizeof(PendingRowList::value_type)));
     const ObjectId id{transaction_, next_counter_++, kind};
     const StoredObject object = make_stored_object(id, std::move(bytes));
     pins.emplace(id, cache_.get_pinned_objects().pin_object(object));

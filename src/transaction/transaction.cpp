@@ -24,7 +24,7 @@ Transaction::Transaction(TransactionManager& manager, std::shared_ptr<Transactio
     : manager_(manager),
       limits_{interruption},
       locks_(manager.lock_table_, manager.lock_validator_, {ticket->id, process_id},
-             manager.catalog_.get_snapshot()->get_lsn(), limits_),
+             manager.catalog_.get_snapshot()->get_lsn(), limits_, user),
       uploader_(std::make_shared<Uploader>(manager.cache_, manager.writer_, std::move(ticket),
                                            interruption)),
       pinned_snapshot_(std::move(pinned_snapshot)),
@@ -184,7 +184,8 @@ void Transaction::update_partitions(TableId table, const TableVersion& version,
 
 void Transaction::add_pending_rows(TableId table, PendingRowList rows, bool changes_keys) {
   FENCELINE_ASSERT(!is_committing_);
-  write_set_.add_pending_rows(table, std::move(rows), changes_keys);
+  write_set_.add_pending_rows(table, count_rows(std::move(rows), tables_.get_live_row_size()),
+                              changes_keys);
 }
 
 Transaction::Savepoint Transaction::create_savepoint() const {

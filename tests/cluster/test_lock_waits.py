@@ -73,6 +73,30 @@ def test_references_to_a_table_without_a_primary_key_pass_its_insertions(cluster
     compare_script((cluster, postgres), SETUP.format("UNIQUE", "CASCADE"), script)
 
 
+@pytest.mark.parametrize("isolation_level", ["READ COMMITTED", "REPEATABLE READ"])
+@pytest.mark.parametrize(
+    "holder",
+    [
+        "INSERT INTO c VALUES (2)",
+        "SELECT id FROM t FOR SHARE",
+        "SELECT id FROM t FOR UPDATE",
+        "UPDATE t SET name = 'new' WHERE id = 2",
+        "UPDATE t SET id = 7 WHERE id = 2",
+        "DELETE FROM t WHERE id = 2",
+        "INSERT INTO t VALUES (1)",
+    ],
+)
+def test_duplicate_awaits_only_the_writers_of_its_key(cluster, postgres, holder, isolation_level):
+    script = f"0 {holder} | 1 INSERT INTO t VALUES (1), (2)"
+    compare_script((cluster, postgres), DEFAULT_SETUP, script, isolation_level)
+
+
+def test_duplicates_of_a_referenced_key_cause_no_deadlock(cluster, postgres):
+    script = """0 INSERT INTO c VALUES (2) | 1 INSERT INTO c VALUES (2) | 0 SAVEPOINT s
+        | 0 INSERT INTO t VALUES (2) | 1 INSERT INTO t VALUES (2) | 0 ROLLBACK TO s"""
+    compare_script((cluster, postgres), DEFAULT_SETUP, script)
+
+
 def test_rows_are_locked_in_the_order_of_the_query(cluster, postgres):
     script = """0 SELECT * FROM t WHERE name = 'a' FOR UPDATE
         | 1 SELECT * FROM t ORDER BY name FOR UPDATE

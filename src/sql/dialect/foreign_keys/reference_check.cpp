@@ -39,9 +39,11 @@ Task<Result<bool>> lock_rows(Transaction& transaction, const TableState& table,
   std::ranges::sort(rows, std::less<RowKey>());
   const auto partitions = rows | std::views::transform(&RowKey::partition) |
                           std::ranges::to<std::set>() | std::ranges::to<std::vector>();
+  const bool may_lock_keys =
+      rows.size() <= kMaxKeyLockCount && transaction.get_locks().has_memory_for_keys(rows.size());
   // Without a primary key, a row changes only under the exclusive lock of its partition.
   Task<Status> locking =
-      rows.size() <= kMaxKeyLockCount || table.version->definition->primary_key.empty()
+      may_lock_keys || table.version->definition->primary_key.empty()
           ? locker.lock_keys(table.entry.id, rows, true)
           : locker.lock_partitions(table.entry.id, partitions, LockMode::kShared, true);
   const Status status = co_await std::move(locking);

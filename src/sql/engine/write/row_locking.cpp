@@ -48,19 +48,21 @@ class LockingRun {
     for (const Row& row : rows_) {
       if (row.id && row.is_returned) ids.push_back(*row.id);
     }
-    co_return co_await lock_rows(ids, ids.size() <= kMaxKeyLockCount);
+    co_return co_await lock_rows(ids, ids.size() <= kMaxKeyLockCount &&
+                                          transaction_.get_locks().has_memory_for_keys(ids.size()));
   }
 
   /// Keeps the first `max_count` rows whose locks are free, and returns their number.
   Task<Result<std::uint64_t>> lock_free_rows(std::uint64_t max_count) {
     std::uint64_t count = 0;
+    // No partition lock can replace these, so the statement fails unless all would fit again.
     MemoryReservation lock_memory("row locks");
     for (const auto& [index, row] : std::views::enumerate(rows_)) {
       row.is_returned = count < max_count;
       if (row.is_returned && row.id) {
         if (index % kMaxKeyLockCount == kMaxKeyLockCount - 1) co_await yield_executor();
         CO_RETURN_IF_ERROR(transaction_.check_interrupts());
-        CO_RETURN_IF_ERROR(lock_memory.resize(count * PendingRows::kRowOverhead));
+        CO_RETURN_IF_ERROR(lock_memory.resize(transaction_.get_locks().get_key_lock_size()));
         const Status status = co_await lock_rows(std::span(&*row.id, 1), true);
         if (!status && status.error().code != ErrorCode::kLockNotAvailable)
           co_return std::unexpected(status.error());
