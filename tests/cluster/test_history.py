@@ -392,3 +392,27 @@ def test_vacuum_full_keeps_the_rows_and_ends_the_sharing_with_a_clone(connect):
     writer.execute("VACUUM (VERBOSE, FULL) clone")
     writer.execute("ALTER TABLE lines PURGE HISTORY")
     assert fetch_rows(writer, "clone") == fetch_rows(writer, "lines")
+
+
+@pytest.mark.parametrize(
+    ("options", "rewrite_count"),
+    [
+        ('"full"', 1),
+        ("FULL 'True', \"verbose\" off", 1),
+        ('FULL 0, "full" "on"', 1),
+        ("FULL, FULL 'off'", 0),
+        ("BUFFER_USAGE_LIMIT '1MB', INDEX_CLEANUP auto, ANALYSE", 0),
+    ],
+)
+def test_vacuum_reads_quoted_options(connect, options, rewrite_count):
+    writer = connect()
+    lsn = commit(writer, "CREATE TABLE notes AS SELECT 1 AS id")
+    writer.execute(f"VACUUM ({options}) notes")
+    query = f"SELECT count(*) FROM fenceline.history WHERE lsn > {lsn} AND operation = %s"
+    assert writer.execute(query, ["VACUUM FULL"]).fetchone() == (rewrite_count,)
+
+
+@pytest.mark.parametrize("options", ['"FULL"', "FUL", "FULL 2", "FULL yes"])
+def test_vacuum_refuses_an_unknown_option(connect, options):
+    with pytest.raises(errors.SyntaxError):
+        connect().execute(f"VACUUM ({options})")

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 
 #include "sql/query/grammar.h"
 #include "sql/session/utility_grammar.h"
@@ -59,14 +60,40 @@ constexpr auto lock_tables =
                       -("in"_k >> make_terminal(consume_lock_mode)[store(&LockTables::mode)]) >>
                       -"nowait"_k[store(&LockTables::wait_policy, LockWaitPolicy::kFail)]);
 
-constexpr auto vacuum_option = ("full"_k[store(&Vacuum::is_full, true)] >>
-                                -("true|on"_k | "false|off"_k[store(&Vacuum::is_full, false)] |
-                                  integer[store(&Vacuum::is_full)])) |
-                               x3::omit[label >> -(label | number | string_literal)];
+/// Those of PostgreSQL. Only FULL has an effect.
+constexpr auto kVacuumOptions = std::to_array<std::string_view>(
+    {"analyse", "analyze", "buffer_usage_limit", "disable_page_skipping", "freeze", "full",
+     "index_cleanup", "only_database_stats", "parallel", "process_main", "process_toast",
+     "skip_database_stats", "skip_locked", "truncate", "verbose"});
+
+constexpr auto option_value = choose<std::string>(label, number, string_literal);
+
+/// Returns whether the options select FULL.
+std::optional<bool> consume_vacuum_options(TokenCursor& cursor) {
+  bool is_full = false;
+  do {
+    const Token& token = cursor.peek();
+    const std::optional<std::string> name = cursor.consume_label();
+    if (!name) return std::nullopt;
+    if (!std::ranges::contains(kVacuumOptions, *name)) {
+      return cursor.fail(
+          make_error(ErrorCode::kSyntaxError, "unrecognized VACUUM option \"{}\"", *name).error(),
+          token);
+    }
+    const std::string value = absl::AsciiStrToLower(option_value.consume(cursor).value_or("true"));
+    if (*name != "full") continue;
+    is_full = value == "true" || value == "on" || value == "1";
+    if (!is_full && value != "false" && value != "off" && value != "0") {
+      return cursor.fail(
+          make_error(ErrorCode::kSyntaxError, "full requires a Boolean value").error(), token);
+    }
+  } while (cursor.accept(","));
+  return is_full;
+}
 
 constexpr auto vacuum = build<Vacuum>(
     "vacuum"_k >>
-    (parenthesized(comma_separated(vacuum_option)) |
+    (parenthesized(make_terminal(consume_vacuum_options)[store(&Vacuum::is_full)]) |
      (flag("full"_k, &Vacuum::is_full) >> -"freeze"_k >> -"verbose"_k >> -"analyze|analyse"_k)) >>
     -comma_separated(table_name[append(&Vacuum::tables)] >>
                      -parenthesized(comma_separated(x3::omit[identifier]))));
