@@ -176,6 +176,8 @@ class RecoverySearch {
     // replaced.
     IncarnationId incarnation{objects_.pointer.message ? objects_.pointer.message->incarnation()
                                                        : 0};
+    if (incarnation == IncarnationId() && !objects_.identity.message && objects_.lease.message)
+      incarnation = IncarnationId{objects_.lease.message->incarnation()};
     if (incarnation == IncarnationId()) {
       CO_ASSIGN_OR_RETURN(incarnation, co_await read_incarnation(reader_));
     }

@@ -8,6 +8,7 @@
 #include "catalog/object_graph.h"
 #include "common/concurrency.h"
 #include "history/history_inventory.h"
+#include "log/database_identity.h"
 #include "maintenance/object_walk.h"
 #include "maintenance/repeated_reads.h"
 #include "maintenance/verification_state.h"
@@ -270,11 +271,23 @@ Task<Result<VerificationReport>> run_rounds(ObjectReader& reader, ObjectWriter& 
                        kMaxRoundCount);
 }
 
+/// Like `read_incarnation`, but names the remedy if a database has lost its identity.
+Task<Result<IncarnationId>> verify_identity(ObjectReader& reader, ObjectWriter& lister) {
+  Result<IncarnationId> incarnation = co_await read_incarnation(reader);
+  if (incarnation || !is_object_damage(incarnation.error())) co_return incarnation;
+  CO_ASSIGN_OR_RETURN(const auto other_key, co_await find_database_key(reader, lister));
+  if (!other_key) co_return incarnation;
+  co_return make_error(ErrorCode::kCorruptData,
+                       "`identity` is missing or damaged: {}; put it back, or stop every server "
+                       "and run `fenceline reincarnate`",
+                       incarnation.error().message);
+}
+
 }  // namespace
 
 Task<Result<VerificationReport>> verify_database(ObjectReader& reader, ObjectWriter& lister,
                                                  VerificationOptions options) {
-  CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await read_incarnation(reader));
+  CO_ASSIGN_OR_RETURN(const IncarnationId incarnation, co_await verify_identity(reader, lister));
   if (options.state_path.empty())
     co_return co_await run_rounds(reader, lister, incarnation, options, WalkOptions());
   const std::string database =

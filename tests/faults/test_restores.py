@@ -1228,6 +1228,19 @@ def test_copy_without_identity_does_not_become_a_new_database(start_database, ke
     assert database.read_database_objects() == objects
 
 
+@pytest.mark.parametrize("lost_keys", [["identity"], ["identity", "checkpoint"]], ids="+".join)
+def test_verify_names_the_remedy_for_a_lost_identity(start_database, lost_keys):
+    database = start_database()
+    database.insert_notes([1])
+    database.stop_primary()
+    database.delete_objects(lost_keys)
+    result = database.deployment.run_verify()
+    assert result.returncode == 1
+    assert "run `fenceline reincarnate`" in result.stderr
+    database.reincarnate(*re.findall(r"--accept-loss-at-lsn=\S+", result.stdout)[-1:])
+    assert database.read_notes(database.start_candidate()) == [1]
+
+
 def test_sweeps_keep_nested_databases_and_foreign_files(start_database):
     database = start_database(*EAGER_COLLECTION)
     database.insert_notes([1])
