@@ -87,12 +87,16 @@ std::vector<std::string> list_swept_prefixes(const GarbageQueue& garbage,
   std::_Exit(kForeignHistoryExitStatus);
 }
 
-/// `lease` carries the time of the backups from each primary to the next.
-void exchange_backup_time(StreamPublisher& publisher, LeaseKeeper& lease, bool is_primary) {
-  if (const std::optional<TimePoint> time = publisher.get_backup_time(); time && is_primary)
-    return lease.record_backup_time(absl::Now() - absl::FromChrono(Clock::now() - *time));
+/// `lease` carries the time of the backups from each primary to the next, on the corrected clock.
+void store_backup_time(const StreamPublisher& publisher, LeaseKeeper& lease) {
+  if (const std::optional<TimePoint> time = publisher.get_backup_time())
+    lease.record_backup_time(get_server_time() - absl::FromChrono(Clock::now() - *time));
+}
+
+void load_backup_time(StreamPublisher& publisher, const LeaseKeeper& lease) {
   publisher.set_backup_time(lease.get_backup_time().transform([](absl::Time time) {
-    return Clock::now() - std::max<Duration>(absl::ToChronoNanoseconds(absl::Now() - time), {});
+    return Clock::now() -
+           std::max<Duration>(absl::ToChronoNanoseconds(get_server_time() - time), {});
   }));
 }
 
@@ -197,6 +201,12 @@ void ReplicationNode::publish_server_time(TimePoint event_time) {
                                              ? lease->get_clock().find_corrected_time()
                                              : std::nullopt;
   correct_server_time(time, event_time);
+  // A standby's clock is not corrected, so only a primary may convert the stored time.
+  if (node_->get_term() == nullptr) {
+    publisher_.set_backup_time(std::nullopt);
+  } else if (lease != nullptr && !publisher_.get_backup_time()) {
+    load_backup_time(publisher_, *lease);
+  }
   // Commit times ascend, so one can be ahead of the clock. AS OF now() must still select it.
   const LogState& state = node_->get_log().get_state();
   if (node_->get_term() != nullptr)
@@ -253,8 +263,7 @@ Task<> ReplicationNode::run_ticks() {
       if (!status) spdlog::warn("cannot read the log: {}", status.error().message);
       logged_status = status;
     }
-    if (LeaseKeeper* lease = node_->get_lease())
-      exchange_backup_time(publisher_, *lease, node_->get_term() != nullptr);
+    if (node_->get_term() != nullptr) store_backup_time(publisher_, *node_->get_lease());
     {
       const std::scoped_lock lock(mutex_);
       replicas_ = publisher_.get_replicas();

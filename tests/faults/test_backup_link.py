@@ -1,9 +1,10 @@
 """A backup connects only to a primary that writes to its source."""
 
 import re
+import time
 
 import pytest
-from support.backup import Backup, read_objects, write_objects
+from support.backup import Backup, parse_report, read_objects, write_objects
 from support.programs import BIN_DIRECTORY
 from support.server import fetch_metrics
 from support.store_emulator import StoreEmulator
@@ -65,3 +66,22 @@ def test_backup_with_another_endpoint_is_connected_while_the_lease_changes(
         wait_until(is_connected_after_refresh)
         assert has_backup(cluster)
         wait_until(lambda: not reaches_primary(backup))
+
+
+@pytest.mark.parametrize("offset_s", [-600, 600])
+def test_lag_ignores_the_wall_clock_of_the_next_primary(start_deployment, offset_s):
+    metric = "fenceline_backup_lag_seconds"
+    deployment = start_deployment(
+        "--lease-period=1s", candidates=2, replicas=0, has_adjustable_clocks=True
+    )
+    primary, standby = sorted(deployment.candidates, key=lambda s: s.get_role() != "primary")
+    standby.set_clock_offset("wall", offset_s)
+    with deployment.connect() as writer:
+        writer.execute("CREATE TABLE notes (id integer)")
+    start_time = time.monotonic()
+    parse_report(Backup(deployment).run_backup())
+    wait_until(lambda: primary.get_metric(metric) > 10)
+    primary.kill()
+    lag_s = wait_until(lambda: standby.get_metric(metric))
+    # The store's clock has a resolution of 1 s.
+    assert 8 < lag_s < time.monotonic() - start_time + 2
