@@ -18,5 +18,5 @@ knowledge beyond the history.
 **Rejected.** 2BP01 would refuse purges that the manual lets succeed. Exact bounds would make a `DELETE` read its whole
 block, and leave the index entries.
 
-**Cost.** The first purge after a transfer rewrites the receiver, whose writers wait meanwhile. Not covered: a table
-with partitions that has received the content before the history began.
+**Cost.** The first purge after a transfer rewrites the receiver, whose writers wait meanwhile. A transfer before the history began is
+[Z103](bug-Z103-deleted-value-in-moved-partition.md).

@@ -1,14 +1,16 @@
 # Y702: Without a history, a deleted value stays in a detached partition
 
-- State: open
+- State: fixed
 - Test: `tests/cluster/test_purge_receivers.py::test_purge_without_a_history_rewrites_a_receiver`
 
 **Found by** a model-run test.
 
-**Symptom.** With `--history-retention=0`, Y303 remains. `VACUUM FULL` of the receiver before the purge erases the value.
+**Symptom.** With `--history-retention=0`, Y303 remained: the purge succeeded, and the detached table kept the value.
 
 **Cause.** A commit that skips the history records only an undirected link, so `ReceivedRows` never learns of the transfer.
 
-**Fix.** None was tried. `HistoryState::skip_commit` could update `row_holders`, if the commit carried its row transfers.
+**Fix.** That of [Z103](bug-Z103-deleted-value-in-moved-partition.md), which needs no history.
 
-**Cost.** Open, with an expected failure.
+**Rejected.** Updating `row_holders` in `skip_commit` would have covered only receivers without partitions, and raced with `HISTORY` records.
+
+**Cost.** See Z103.

@@ -31,6 +31,8 @@ class IndexWriter {
   /// Whether `block` lacks the bounds of a column with an unfinished index. A patch of it would
   /// too.
   bool needs_new_summaries(const Block& block) const;
+  /// After `start_change`: whether an index keeps the entries of the deleted rows.
+  bool keeps_deleted_entries() const { return !is_rebuild_ && !pending_.empty(); }
   /// Whether `add_block` reads its `bytes`.
   bool needs_block_bytes() const { return !pending_.empty() && inserted_rows_ == nullptr; }
   /// `block` has its object ID and its row groups, and `bytes` is its file.

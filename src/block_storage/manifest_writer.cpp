@@ -134,8 +134,11 @@ Task<Result<PartitionContent>> ManifestWriter::replace_blocks(
   } else if (blocks.empty()) {
     co_return content;
   } else if (auto inline_content = make_inline_content(definition_, blocks)) {
-    co_return *std::move(inline_content);
+    content = *std::move(inline_content);
   }
+  content.source_tables = content_.source_tables;
+  content.is_append_only = content_.is_append_only || content_.is_empty();
+  if (!content.inline_manifest.empty()) co_return content;
   content.summaries = pack_summaries(merge_summaries(summary_lists, columns));
 
   std::span<const ManifestBlock> remaining = blocks;

@@ -1,5 +1,7 @@
 #include "block_storage/partition_content.h"
 
+#include <algorithm>
+
 #include "block_storage/partition_index.h"
 #include "common/checksum.h"
 #include "common/concurrency.h"
@@ -93,6 +95,18 @@ void ContentView::visit_manifests(std::span<const KeyRange> ranges,
 
 Checksum ContentView::compute_identity() const {
   return compute_checksum(inline_manifest.empty() ? manifest_list : inline_manifest);
+}
+
+std::vector<TableId> ContentView::list_source_tables() const {
+  std::vector<TableId> tables;
+  for (RecordReader reader(source_tables); !reader.is_at_end();)
+    tables.push_back(TableId{reader.read_varint()});
+  return tables;
+}
+
+void PartitionContent::add_source_table(TableId table) {
+  if (!std::ranges::contains(get_view().list_source_tables(), table))
+    append_varint(source_tables, table.value);
 }
 
 void PartitionContent::append_manifest(const ManifestEntry& entry) {

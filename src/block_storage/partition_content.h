@@ -56,6 +56,7 @@ struct ContentView {
   void visit_manifests(std::span<const KeyRange> ranges, ManifestEntryVisitor visit) const;
   /// Equal only for contents with the same manifests.
   Checksum compute_identity() const;
+  std::vector<TableId> list_source_tables() const;
 
   std::uint64_t row_count = 0;
   std::uint64_t byte_count = 0;
@@ -63,6 +64,8 @@ struct ContentView {
   std::string_view inline_manifest;
   std::string_view manifest_list;
   std::string_view indexes;
+  std::string_view source_tables;
+  bool is_append_only = false;
   /// Empty, or the result of `list_manifest_positions`.
   std::span<const ManifestPosition> manifest_positions;
 };
@@ -72,10 +75,12 @@ struct ContentView {
 struct PartitionContent {
   bool is_empty() const { return row_count == 0; }
   ContentView get_view() const {
-    return {row_count, byte_count, summaries, inline_manifest, manifest_list, indexes};
+    return {row_count,     byte_count, summaries,     inline_manifest,
+            manifest_list, indexes,    source_tables, is_append_only};
   }
   /// Appends `entry`, which is not inline, and counts its rows and bytes.
   void append_manifest(const ManifestEntry& entry);
+  void add_source_table(TableId table);
 
   std::uint64_t row_count = 0;
   std::uint64_t byte_count = 0;
@@ -88,6 +93,11 @@ struct PartitionContent {
   std::string manifest_list;
   /// Packed. See partition_index.h.
   std::string indexes;
+  /// Packed IDs. The files, bounds and indexes can hold former values of these tables, so a purge
+  /// of one of them rewrites the partition. A content that is written from no rows has none.
+  std::string source_tables;
+  /// No row was deleted or updated since the content was written from no rows. False if unknown.
+  bool is_append_only = false;
 };
 
 /// The form of a reference within a partition's record, which omits its kind.

@@ -140,7 +140,13 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
   std::vector<ManifestBlock> blocks;
   std::ranges::move(results | std::views::join, std::back_inserter(blocks));
   discard_replaced_objects(old_blocks, blocks);
-  co_return co_await finish_content(manifests, std::move(blocks), indexes);
+  const bool is_replaced =
+      deleted_rows.size() == content.row_count && !indexes.keeps_deleted_entries();
+  CO_ASSIGN_OR_RETURN(PartitionContent changed,
+                      co_await finish_content(manifests, std::move(blocks), indexes));
+  if (is_replaced) changed.source_tables.clear();
+  if (!deleted_rows.empty()) changed.is_append_only = is_replaced && !changed.is_empty();
+  co_return changed;
 }
 
 Task<Result<PartitionContent>> PartitionWriter::finish_content(const ManifestWriter& manifests,

@@ -7,12 +7,23 @@ namespace {
 
 /// Stands for `Partition::has_local_name`, before the indexes.
 constexpr char kLocalNameTag = 'L';
+/// Stands for `PartitionContent::is_append_only`.
+constexpr char kAppendOnlyTag = 'A';
+/// Precedes `PartitionContent::source_tables`.
+constexpr char kSourceTablesTag = 'S';
 /// Precedes the indexes. A record of format 1 has none, and an inline manifest begins with 'F'.
 constexpr char kIndexesTag = 'I';
 /// A manifest list of up to this size is searched sequentially.
 constexpr std::size_t kMaxSequentialListSize = 1024;
 /// The summaries of fewer partitions are searched without their prefixes.
 constexpr std::size_t kMinPrefixCount = 16;
+
+/// Returns whether the next byte of `reader` was `tag`.
+bool consume_tag(RecordReader& reader, char tag) {
+  if (!reader.get_remainder().starts_with(tag)) return false;
+  reader.read_varint();
+  return true;
+}
 
 }  // namespace
 
@@ -40,13 +51,14 @@ bool PartitionView::overlaps(const KeyRange& range) const {
 }
 
 Partition PartitionView::copy_partition() const {
-  Partition partition{std::string(name),
-                      {EncodedKey(lower_bound)},
-                      {},
-                      {content.row_count, content.byte_count, std::string(content.summaries),
-                       std::string(content.inline_manifest), std::string(content.manifest_list),
-                       std::string(content.indexes)},
-                      has_local_name};
+  Partition partition{
+      std::string(name),
+      {EncodedKey(lower_bound)},
+      {},
+      {content.row_count, content.byte_count, std::string(content.summaries),
+       std::string(content.inline_manifest), std::string(content.manifest_list),
+       std::string(content.indexes), std::string(content.source_tables), content.is_append_only},
+      has_local_name};
   if (!upper_bound.empty()) partition.bounds.upper = upper_bound;
   for (RecordReader reader(list_values); !reader.is_at_end();)
     partition.list_values.emplace_back(reader.read_sized_bytes());
@@ -67,6 +79,11 @@ std::string encode_partition(const Partition& partition) {
   append_sized_bytes(fields, list_values);
   append_sized_bytes(fields, partition.content.manifest_list);
   if (partition.has_local_name) fields += kLocalNameTag;
+  if (partition.content.is_append_only) fields += kAppendOnlyTag;
+  if (!partition.content.source_tables.empty()) {
+    fields += kSourceTablesTag;
+    append_sized_bytes(fields, partition.content.source_tables);
+  }
   if (!partition.content.indexes.empty()) {
     fields += kIndexesTag;
     append_sized_bytes(fields, partition.content.indexes);
@@ -156,12 +173,10 @@ PartitionView PartitionPage::get_view(std::size_t index) const {
   view.content.byte_count = reader.read_varint();
   view.list_values = reader.read_sized_bytes();
   view.content.manifest_list = reader.read_sized_bytes();
-  view.has_local_name = reader.get_remainder().starts_with(kLocalNameTag);
-  if (view.has_local_name) reader.read_varint();
-  if (reader.get_remainder().starts_with(kIndexesTag)) {
-    reader.read_varint();
-    view.content.indexes = reader.read_sized_bytes();
-  }
+  view.has_local_name = consume_tag(reader, kLocalNameTag);
+  view.content.is_append_only = consume_tag(reader, kAppendOnlyTag);
+  if (consume_tag(reader, kSourceTablesTag)) view.content.source_tables = reader.read_sized_bytes();
+  if (consume_tag(reader, kIndexesTag)) view.content.indexes = reader.read_sized_bytes();
   view.content.inline_manifest = reader.get_remainder();
   if (index < manifest_positions_.size())
     view.content.manifest_positions = manifest_positions_[index];

@@ -43,8 +43,12 @@ struct FormerParent {
 
 class ScopeSearch {
  public:
-  explicit ScopeSearch(const HistoryReader& reader)
-      : reader_(reader), state_(reader.get_state()), snapshot_(reader.get_snapshot()) {}
+  /// `included_parents` count as named tables.
+  explicit ScopeSearch(const HistoryReader& reader, std::set<TableId> included_parents = {})
+      : reader_(reader),
+        state_(reader.get_state()),
+        snapshot_(reader.get_snapshot()),
+        included_parents_(std::move(included_parents)) {}
 
   Task<Result<PurgeScope>> find_scope(const std::vector<QualifiedName>& names, bool has_transfers,
                                       const std::set<TableId>& extra_tables,
@@ -57,16 +61,20 @@ class ScopeSearch {
       received_rows.add_commit(commit);
       add_former_names(commit);
       add_links(commit);
+      // A table that has been dropped since can have received anything too.
+      if (!has_transfers) marked_tables.merge(list_commit_tables(commit));
       return true;
     };
     CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
     CO_RETURN_IF_ERROR(co_await add_former_parents());
-    CO_ASSIGN_OR_RETURN(const NameUses uses, select_name());
+    CO_ASSIGN_OR_RETURN(NameUses uses, select_name());
+    uses.named_tables.insert(included_parents_.begin(), included_parents_.end());
     PurgeScope scope{uses.name, uses.named_tables, std::move(parent_names_)};
     for (const TableId id : uses.renamed_tables)
       scope.renamed_tables.push_back(snapshot_.find_table(id)->name);
     std::set<TableId> holders = uses.named_tables;
     holders.insert(uses.expired_tables.begin(), uses.expired_tables.end());
+    scope.source_tables = holders;
     for (const auto& [id, partition_name] : received_rows.list_stale_partitions(holders)) {
       if (const TableEntry* entry = snapshot_.find_table(id))
         scope.stale_partitions.push_back({id, entry->name, partition_name});
@@ -201,12 +209,12 @@ class ScopeSearch {
     CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await reader_.get_loader()(table.version));
     CO_ASSIGN_OR_RETURN(const auto stored, decode_table_version(bytes.get_view()));
     const TableEntry* current = snapshot_.find_table(table.id);
-    const std::string& parent_name = (current != nullptr ? current->name : table.name).name;
+    const QualifiedName& parent_name = current != nullptr ? current->name : table.name;
     const auto add_names = [&](const PartitionPage& page) {
       for (const PartitionView& partition : page.list_views()) {
         NameUses* uses = find_uses(table.name.schema, partition.name);
         if (uses == nullptr) continue;
-        uses->parent_name = parent_name;
+        uses->parent_name = parent_name.name;
         const bool has_rows =
             !partition.content.is_empty() || parents_with_rows_.contains(table.id);
         if (has_rows && is_partition_table(table.name.name, *stored.version.definition, partition))
@@ -304,18 +312,37 @@ class ScopeSearch {
   const HistoryReader& reader_;
   const HistoryState& state_;
   const CatalogSnapshot& snapshot_;
+  const std::set<TableId> included_parents_;
   std::vector<NameUses> name_uses_;
   /// The last version under each name of a table, and with `true` the last one before the drop of
   /// a partition with one of the names.
   std::map<std::tuple<TableId, QualifiedName, bool>, FormerParent> former_parents_;
   /// A readable commit has changed or dropped rows of such a partition.
   std::set<TableId> parents_with_rows_;
-  std::map<TableId, std::string> parent_names_;
+  std::map<TableId, QualifiedName> parent_names_;
   TableGroups links_;
   /// The part of `links_` for which no commit names the partitions.
   TableGroups coarse_links_;
   std::set<TableId> sharing_tables_;
 };
+
+/// Whether the purge of `name` waits for that of one of `tables`, directly or through other purges.
+Task<Result<bool>> waits_for_purge(const HistoryReader& reader, QualifiedName name,
+                                   const std::set<TableId>& tables) {
+  std::vector<QualifiedName> names{std::move(name)};
+  const std::set<TableId> no_tables;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    const std::vector candidates{names[index]};
+    ScopeSearch search(reader);
+    CO_ASSIGN_OR_RETURN(const PurgeScope scope,
+                        co_await search.find_scope(candidates, true, no_tables, no_tables));
+    for (const auto& [id, parent_name] : scope.former_parents) {
+      if (tables.contains(id)) co_return true;
+      if (!std::ranges::contains(names, parent_name)) names.push_back(parent_name);
+    }
+  }
+  co_return false;
+}
 
 }  // namespace
 
@@ -331,8 +358,19 @@ Task<Result<PurgeScope>> find_purge_scope(const HistoryReader& reader,
                                           bool has_transfers, const std::set<TableId>& extra_tables,
                                           std::set<TableId> marked_tables) {
   ScopeSearch search(reader);
-  co_return co_await search.find_scope(names, has_transfers, extra_tables,
-                                       std::move(marked_tables));
+  CO_ASSIGN_OR_RETURN(PurgeScope scope, co_await search.find_scope(names, has_transfers,
+                                                                   extra_tables, marked_tables));
+  std::set<TableId> waiting_parents;
+  for (const auto& [id, parent_name] : scope.former_parents) {
+    if (scope.named_tables.contains(id) || scope.holding_tables.contains(id)) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_waiting,
+                        co_await waits_for_purge(reader, parent_name, scope.named_tables));
+    if (is_waiting) waiting_parents.insert(id);
+  }
+  if (waiting_parents.empty()) co_return scope;
+  ScopeSearch wider_search(reader, std::move(waiting_parents));
+  co_return co_await wider_search.find_scope(names, has_transfers, extra_tables,
+                                             std::move(marked_tables));
 }
 
 }  // namespace fenceline

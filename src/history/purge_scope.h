@@ -12,11 +12,12 @@ namespace fenceline {
 /// The tables that can have the values of a purge, according to the records of the history.
 struct PurgeScope {
   QualifiedName name;
-  /// The table that has `name`, and the dropped ones that had it within the history.
+  /// The table that has `name`, the dropped ones that had it within the history, and the former
+  /// parents whose own purge would wait for this one.
   std::set<TableId> named_tables;
   /// With their names, the tables whose readable former versions have rows in a partition table
   /// `name`.
-  std::map<TableId, std::string> former_parents;
+  std::map<TableId, QualifiedName> former_parents;
   /// The other existing tables that had it. They are not purged for that reason.
   std::vector<QualifiedName> renamed_tables;
   /// The tables whose former versions can have rows that a named table has held.
@@ -29,6 +30,8 @@ struct PurgeScope {
   std::set<TableId> connected_tables;
   /// Whether one of `connected_tables` is in a sharing group, or will be.
   bool has_sharing_group = false;
+  /// `named_tables`, and the tables that were dropped with `name` before the history began.
+  std::set<TableId> source_tables;
 };
 
 std::unexpected<Error> make_partition_error(std::string_view name, std::string_view parent_name);

@@ -14,6 +14,7 @@
 #include "history/history_step.h"
 #include "history/object_marks.h"
 #include "history/purge_scope.h"
+#include "history/source_recorder.h"
 
 namespace fenceline {
 namespace {
@@ -46,7 +47,8 @@ class PurgePlanner {
                                     const std::set<TableId>& marked_tables) {
     CO_ASSIGN_OR_RETURN(scope_, co_await find_purge_scope(reader_, names, has_transfers_,
                                                           cleared_tables_, marked_tables));
-    for (const TableId id : scope_.connected_tables) tables_.try_emplace(id, reader_.get_loader());
+    for (const TableId id : scope_.connected_tables)
+      tables_.try_emplace(id, reader_.get_loader(), scope_.source_tables);
     CO_RETURN_IF_ERROR(co_await read_former_versions());
     for (auto& [id, table] : tables_) CO_RETURN_IF_ERROR(co_await mark_table(id, table));
     for (const TableId id : scope_.named_tables) add_purged_table(tables_.at(id));
@@ -60,6 +62,7 @@ class PurgePlanner {
     named_objects_.add_marks(purged_objects_);
     for (const TableId id : list_sharing_tables()) add_purged_table(tables_.at(id));
     for (const TableId id : scope_.holding_tables) add_purged_table(tables_.at(id));
+    add_stale_tables();
     for (const TableId id : scope_.earlier_tables) {
       ConnectedTable& table = tables_.at(id);
       if (table.is_purged) continue;
@@ -69,7 +72,7 @@ class PurgePlanner {
     for (const auto& [id, parent_name] : scope_.former_parents) {
       // `AS OF` would still read that partition, but its table may be unrelated to the named ones.
       if (tables_.contains(id) && tables_.at(id).is_purged) continue;
-      std::unexpected<Error> refusal = make_partition_error(scope_.name.name, parent_name);
+      std::unexpected<Error> refusal = make_partition_error(scope_.name.name, parent_name.name);
       refusal.error().message += ", and then repeat this statement for the table of that name";
       co_return refusal;
     }
@@ -100,6 +103,7 @@ class PurgePlanner {
     plan.step.update.set_max_restore_lsn(snapshot_.get_lsn().value);
     proto::HistoryIndex& index = *plan.step.update.mutable_index();
     index.set_purge_count(index.purge_count() + 1);
+    if (index.has_lost_transfers()) add_source_groups(index);
     index.clear_has_lost_transfers();
     if (snapshot_.get_lsn() <= state_.released_lsn) co_return plan;
     proto::HistoryPurge& purge = *index.add_purges();
@@ -109,7 +113,7 @@ class PurgePlanner {
       if (!table.is_purged) continue;
       encode_root(id, *purge.add_tables());
       const TableEntry* entry = snapshot_.find_table(id);
-      if (entry == nullptr || scope_.named_tables.contains(id)) continue;
+      if (entry == nullptr || entry->name == scope_.name) continue;
       plan.report.other_tables.push_back(entry->name);
       std::erase(plan.report.renamed_tables, entry->name);
     }
@@ -128,12 +132,18 @@ class PurgePlanner {
   };
 
   struct ConnectedTable {
-    explicit ConnectedTable(const ObjectLoader& loader)
-        : current_objects(loader), readable_objects(loader) {}
+    ConnectedTable(const ObjectLoader& loader, const std::set<TableId>& source_tables)
+        : current_sources(loader, source_tables),
+          former_sources(loader, source_tables),
+          current_objects(current_sources.make_loader()),
+          readable_objects(former_sources.make_loader()) {}
 
     /// With the commit that replaced each, in log order.
     std::vector<std::pair<Lsn, ObjectReference>> former_versions;
     std::vector<UnusedTree> unused_trees;
+    SourceRecorder current_sources;
+    /// Of the pages that only readable former versions have.
+    SourceRecorder former_sources;
     ObjectMarks current_objects;
     /// Also those of the former versions that no earlier purge has ended.
     ObjectMarks readable_objects;
@@ -261,6 +271,37 @@ class PurgePlanner {
   void add_purged_table(ConnectedTable& table) {
     table.is_purged = true;
     purged_objects_.add_marks(table.readable_objects);
+  }
+
+  /// Purges each table with a readable version that can hold removed values of the named ones,
+  /// however long ago it has received them, and names its partitions that still can.
+  void add_stale_tables() {
+    PartitionSet current_partitions;
+    for (auto& [id, table] : tables_) {
+      if (scope_.source_tables.contains(id)) continue;
+      const std::set<std::string>& names = table.current_sources.get_stale_partitions();
+      if (!names.empty() || !table.former_sources.get_stale_partitions().empty())
+        add_purged_table(table);
+      for (const std::string& name : names) current_partitions.emplace(id, name);
+    }
+    std::erase_if(scope_.stale_partitions, [&](const StalePartition& partition) {
+      return current_partitions.contains({partition.table, partition.name});
+    });
+    for (const auto& [id, name] : current_partitions)
+      scope_.stale_partitions.push_back({id, snapshot_.find_table(id)->name, name, true});
+  }
+
+  /// Connects each table with the sources of its partitions, for the later purges.
+  void add_source_groups(proto::HistoryIndex& index) const {
+    for (const auto& [id, table] : tables_) {
+      std::set<TableId> members = table.current_sources.get_source_tables();
+      std::ranges::copy(table.former_sources.get_source_tables(),
+                        std::inserter(members, members.end()));
+      members.insert(id);
+      if (members.size() < 2) continue;
+      proto::SharingGroup& group = *index.add_transfer_groups();
+      for (const TableId member : members) group.add_table_ids(member.value);
+    }
   }
 
   /// Returns the unpurged tables that have referenced an object of a purged one.

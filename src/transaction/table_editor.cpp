@@ -29,6 +29,19 @@ bool has_constraint_without_index(const TableDefinition& table, std::string_view
          std::ranges::contains(table.columns, name, &ColumnDefinition::not_null_name);
 }
 
+/// For a `content` that moves from `table`, with the definition `source`, to one with `target`.
+void record_source_table(PartitionContent& content, TableId table, const TableDefinition& source,
+                         const TableDefinition& target) {
+  // The blocks keep the values of a dropped column.
+  if (source.next_column_id.value > source.columns.size() + 1) content.is_append_only = false;
+  // Otherwise the purge of a staging table would rewrite each partition that it has ever loaded.
+  if (content.is_append_only && target.partition_method != PartitionMethod::kNone) {
+    content.source_tables.clear();
+  } else if (!content.is_empty()) {
+    content.add_source_table(table);
+  }
+}
+
 }  // namespace
 
 std::string make_object_name(std::string_view table, std::string_view columns,
@@ -392,6 +405,7 @@ Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_
             : check_partition_bounds(services.cache, source, content, column, partition);
     CO_RETURN_IF_ERROR(co_await std::move(check));
   }
+  record_source_table(content, origin.table, source, definition_);
   origin.partition_name = partition.name;
   if (!content.is_empty()) origins_.push_back(std::move(origin));
   const PartitionWriter writer(services, definition_);

@@ -1,8 +1,11 @@
 """A purge reaches the tables that have received the content of the purged one, at any time."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from support.backup import Backup, commit_script
 from support.erasure import INDEXED_SECRET, count_erased_purges, find_stored_secrets
+from support.history_damage import lose_history_segment, purge_after_damage
 from support.statements import expect_error
 from support.waiting import wait_until
 
@@ -123,9 +126,6 @@ def test_purge_spares_the_later_users_of_a_staging_table_after_expiry(start_clus
         assert [count_rows(writer, table, lsn) for table in ("staging", "invoices")] == [1, 1]
 
 
-@pytest.mark.xfail(
-    reason="Z103: a release records no partition as a receiver", strict=True, raises=AssertionError
-)
 def test_purge_rewrites_a_partition_that_has_received_a_deleted_value_before_the_history(
     start_cluster,
 ):
@@ -166,13 +166,157 @@ def test_purge_rewrites_a_receiver_that_was_emptied_and_restored(
         assert writer.execute("SELECT count(*) FROM customers_1").fetchone() == (3000,)
 
 
-@pytest.mark.xfail(
-    reason="Y702: a commit without a history records no receiver",
-    strict=True,
-    raises=AssertionError,
-)
 def test_purge_without_a_history_rewrites_a_receiver(start_cluster):
     cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
     with cluster.connect() as writer:
         detach_deleted_value(writer)
         erase_customers(cluster, writer)
+
+
+MOVE_TO_ARCHIVE = f"{EXCHANGE.format('customers')}; {EXCHANGE.format('archive')}"
+REMOVALS = {
+    "delete": DELETE,
+    "update": f"UPDATE customers SET email = 'other' WHERE email = '{SECRET_KEY}'",
+}
+
+
+def move_deleted_value(writer, removal=DELETE):
+    for script in (LOAD, removal, CREATE_TABLE.format("archive"), MOVE_TO_ARCHIVE):
+        writer.execute(script)
+
+
+@pytest.mark.parametrize("removal", REMOVALS)
+@pytest.mark.parametrize(
+    "change",
+    [
+        "INSERT INTO archive VALUES ('0', 1, 0)",
+        "CREATE INDEX ON archive (balance)",
+        """ALTER TABLE archive DETACH PARTITION archive_1; ALTER TABLE archive_1 RENAME TO moved;
+        ALTER TABLE archive ATTACH PARTITION moved FOR VALUES IN (1)""",
+    ],
+    ids=["insert", "index", "attach"],
+)
+def test_purge_without_a_history_follows_a_removed_value(start_cluster, removal, change):
+    cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
+    with cluster.connect() as writer:
+        move_deleted_value(writer, REMOVALS[removal])
+        writer.execute(change)
+        rows = writer.execute("SELECT * FROM archive ORDER BY email").fetchall()
+        erase_customers(cluster, writer)
+        assert writer.execute("SELECT * FROM archive ORDER BY email").fetchall() == rows
+
+
+@pytest.mark.parametrize("change", ["VACUUM FULL archive", "DROP TABLE archive"])
+def test_purge_ends_the_former_versions_that_have_a_deleted_value(start_cluster, change):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        move_deleted_value(writer)
+    expire_history(cluster)
+    with cluster.connect() as writer:
+        writer.execute(change)
+        erase_customers(cluster, writer)
+
+
+def test_purge_rewrites_a_receiver_whose_transfer_was_lost(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        move_deleted_value(writer)
+        writer.execute("CREATE TABLE other (id int)")
+    lose_history_segment(cluster)
+    with cluster.connect() as writer:
+        purge_after_damage(writer, "other")
+        writer.execute("ALTER TABLE customers PURGE HISTORY")
+    wait_until(lambda: count_erased_purges(cluster, "candidate-1") == 2)
+    assert not find_stored_secrets(Backup(cluster, "database"))
+
+
+@pytest.mark.parametrize(
+    "reload",
+    [
+        "TRUNCATE staging; INSERT INTO staging VALUES ('new', 1, 0)",
+        "DELETE FROM staging; INSERT INTO staging VALUES ('new', 1, 0)",
+    ],
+    ids=["truncate", "delete"],
+)
+@pytest.mark.parametrize("purged_table", ["customers", "staging"])
+def test_purge_spares_a_table_that_has_received_no_removed_value(
+    start_cluster, reload, purged_table
+):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        for script in (
+            f"{CREATE_TABLE.format('customers')} {CREATE_TABLE.format('invoices')}",
+            "CREATE TABLE staging (LIKE customers INCLUDING ALL)",
+            "INSERT INTO customers VALUES ('a', 1, 0), ('b', 1, 0)",
+            "DELETE FROM customers WHERE email = 'a'",
+            EXCHANGE.format("customers"),
+            reload,
+            "INSERT INTO staging VALUES ('appended', 1, 0)",
+        ):
+            writer.execute(script)
+        lsn = commit_script(writer, EXCHANGE.format("invoices"))
+    expire_history(cluster)
+    with cluster.connect() as writer:
+        writer.execute("TRUNCATE invoices")
+        writer.execute(f"ALTER TABLE {purged_table} PURGE HISTORY")
+        assert count_rows(writer, "invoices", lsn) == 2
+
+
+def test_purge_without_a_history_follows_a_dropped_column(start_cluster):
+    cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
+    with cluster.connect() as writer:
+        for script in (
+            f"{CREATE_TABLE.format('customers')} ALTER TABLE customers ADD COLUMN note text",
+            f"INSERT INTO customers VALUES ('a', 1, 0, '{INDEXED_SECRET}')",
+            "ALTER TABLE customers DROP COLUMN note",
+            TRANSFERS["detach"][0],
+        ):
+            writer.execute(script)
+        erase_customers(cluster, writer)
+        assert writer.execute("TABLE customers_1").fetchall() == [("a", 1, 0)]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        EXCHANGE.format("archive"),
+        """ALTER TABLE archive DETACH PARTITION archive_1; ALTER TABLE archive_1 RENAME TO former;
+        CREATE TABLE archive_1 PARTITION OF archive FOR VALUES IN (1)""",
+    ],
+    ids=["exchange", "detach_and_create"],
+)
+def test_purge_rewrites_received_files_that_move_meanwhile(start_cluster, change):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with ThreadPoolExecutor() as pool, cluster.connect() as writer, cluster.connect() as job:
+        move_deleted_value(writer)
+        for prefix in ("0001", "1500", "2500"):
+            writer.execute(f"UPDATE archive SET balance = 1 WHERE email LIKE '{prefix}%'")
+        job.execute(f"BEGIN; {change}")
+        erasure = pool.submit(erase_customers, cluster, writer)
+        with cluster.connect() as observer:
+            wait_until(
+                lambda: observer.execute("SELECT 1 FROM pg_locks WHERE NOT granted").fetchone()
+            )
+        job.execute("COMMIT")
+        erasure.result()
+
+
+def test_purge_without_a_history_erases_a_value_that_the_receiver_has_deleted(start_cluster):
+    cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
+    with cluster.connect() as writer:
+        for script in (LOAD, TRANSFERS["detach"][0], DELETE.replace("customers", "customers_1")):
+            writer.execute(script)
+        erase_customers(cluster, writer)
+
+
+def test_purge_ends_the_versions_of_a_receiver_whose_transfer_was_lost(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        writer.execute(LOAD)
+        writer.execute(EXCHANGE.format("customers"))
+    lose_history_segment(cluster)
+    with cluster.connect() as writer:
+        writer.execute("DROP TABLE staging")
+        purge_after_damage(writer, "customers")
+    wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
+    assert not find_stored_secrets(Backup(cluster, "database"))

@@ -533,9 +533,6 @@ def test_purge_ignores_a_former_partition_whose_name_has_given_no_rows(writer, s
     assert count_past_rows(writer, "customers", lsn) == 1
 
 
-@pytest.mark.xfail(
-    reason="Y707: each purge waits for the other", strict=True, raises=WrongObjectType
-)
 def test_purge_accepts_two_names_that_were_partitions_of_each_other(writer):
     for parent, partition in (("lines", "archive"), ("archive", "lines")):
         writer.execute(
@@ -548,3 +545,19 @@ def test_purge_accepts_two_names_that_were_partitions_of_each_other(writer):
         writer.execute("ALTER TABLE lines PURGE HISTORY")
     for name in ("archive", "lines"):
         writer.execute(f"ALTER TABLE {name} PURGE HISTORY")
+
+
+def test_purge_in_a_cycle_of_former_parents_reaches_only_its_own_parent(writer):
+    lsns = {}
+    for parent, partition in (("lines", "archive"), ("archive", "totals"), ("totals", "lines")):
+        lsns[parent] = commit(
+            writer,
+            f"""CREATE TABLE {parent} (id int) PARTITION BY LIST (id);
+            CREATE TABLE {partition} PARTITION OF {parent} DEFAULT;
+            INSERT INTO {parent} VALUES (1)""",
+        )
+        writer.execute(f"DROP TABLE {parent}")
+    writer.execute("ALTER TABLE lines PURGE HISTORY")
+    expect_purged(writer, "lines", lsns["lines"])
+    expect_purged(writer, "totals", lsns["totals"])
+    assert count_past_rows(writer, "archive", lsns["archive"]) == 1

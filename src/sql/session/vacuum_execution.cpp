@@ -70,40 +70,31 @@ std::unexpected<Error> make_conflict_error(const StalePartition& partition) {
                     partition.table_name.name);
 }
 
-Task<Status> rewrite_stale_partition(const StalePartition& partition, PurgeRewrites& rewrites,
-                                     Transaction& transaction, const TableState& table) {
+Task<Status> rewrite_stale_partition(const StalePartition& partition, Transaction& transaction,
+                                     const TableState& table) {
   if (table.entry.id != partition.table) co_return make_conflict_error(partition);
   const PartitionMap& partitions = table.version->partitions;
   const std::optional<std::size_t> index = partitions.find_by_name(partition.name);
-  if (!index) {
-    rewrites.absent_partitions.emplace(partition.table, partition.name);
-    co_return Status();
-  }
-  if (partitions.get_view(*index).content.is_empty()) co_return Status();
+  // If its content has moved meanwhile, the next plan of the purge names the new partition.
+  if (!index || partitions.get_view(*index).content.is_empty()) co_return Status();
   TableEditor editor(transaction, table);
   co_return co_await editor.rewrite_partition(*index);
 }
 
 }  // namespace
 
-Task<Result<PurgeRewrites>> rewrite_partitions(SessionState& session,
-                                               std::span<const StalePartition> partitions,
-                                               const PurgeRewrites& previous) {
+Task<Status> rewrite_partitions(SessionState& session, std::span<const StalePartition> partitions) {
   using enum ErrorCode;
   constexpr std::array kNameErrorCodes{kUndefinedTable, kInvalidSchemaName, kWrongObjectType};
-  PurgeRewrites rewrites;
   for (const StalePartition& partition : partitions) {
     const TableName name{partition.table_name.schema, partition.table_name.name};
-    const TableRewrite rewrite =
-        std::bind_front(rewrite_stale_partition, std::cref(partition), std::ref(rewrites));
+    const TableRewrite rewrite = std::bind_front(rewrite_stale_partition, std::cref(partition));
     const Status status = co_await commit_rewrite(session, name, rewrite);
     if (!status && std::ranges::contains(kNameErrorCodes, status.error().code))
       co_return make_conflict_error(partition);
     CO_RETURN_IF_ERROR(status);
   }
-  rewrites.is_complete =
-      std::ranges::includes(previous.absent_partitions, rewrites.absent_partitions);
-  co_return rewrites;
+  co_return Status();
 }
 
 Task<Status> rewrite_tables(SessionState& session, std::vector<TableName> tables) {

@@ -1,0 +1,28 @@
+#include "history/source_recorder.h"
+
+#include "catalog/table_version.h"
+
+namespace fenceline {
+
+Task<Result<SharedBytes>> SourceRecorder::load_object(ObjectReference object) {
+  CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await load_object_(object));
+  if (object.id.kind == ObjectKind::kTableVersion) {
+    CO_ASSIGN_OR_RETURN(const auto stored, decode_table_version(bytes.get_view()));
+    for (const auto& page : stored.version.partitions.get_pages()) record_page(*page);
+  } else if (object.id.kind == ObjectKind::kPartitionMapPage) {
+    CO_ASSIGN_OR_RETURN(const PartitionPage page, decode_partition_page(bytes.get_view()));
+    record_page(page);
+  }
+  co_return bytes;
+}
+
+void SourceRecorder::record_page(const PartitionPage& page) {
+  for (const PartitionView& partition : page.list_views()) {
+    for (const TableId table : partition.content.list_source_tables()) {
+      source_tables_.insert(table);
+      if (purged_tables_.contains(table)) stale_partitions_.emplace(partition.name);
+    }
+  }
+}
+
+}  // namespace fenceline
