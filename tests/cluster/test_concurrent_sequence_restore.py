@@ -87,7 +87,8 @@ def test_cursor_that_precedes_the_commit_cannot_reach_the_restored_values(sessio
     "replacement",
     [
         "CREATE TABLE t_new (id serial); DROP TABLE t; ALTER TABLE t_new RENAME TO t",
-        "TRUNCATE t; ALTER TABLE t ADD n serial, DROP id; ALTER TABLE t RENAME n TO id",
+        """TRUNCATE t; ALTER TABLE t ADD n serial; ALTER TABLE t DROP id;
+        ALTER TABLE t RENAME n TO id""",
     ],
 )
 def test_successor_with_another_name_follows_the_values_of_other_sessions(cluster, replacement):
