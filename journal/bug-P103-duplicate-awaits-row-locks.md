@@ -1,13 +1,14 @@
-# P103: An INSERT of an existing key awaited transactions that only lock or reference that row
+# P103: A duplicate key awaits transactions that only lock or reference that row
 
-Found by a model-run test. Two transactions that referenced a row and then inserted its key got 40P01, where PostgreSQL gives both 23505 at once.
+- State: open
+- Test: `tests/cluster/test_lock_waits.py::test_duplicate_does_not_await_the_locks_of_its_key` (expected failure)
 
-**Cause.** The statement locked each new key exclusively before it searched for duplicates.
+Found by a model-run test. Two transactions that reference a row and then insert its key get 40P01, where PostgreSQL gives both 23505 at once.
 
-**Fix.** If that lock is held, and nobody has updated or deleted the row, `INSERT` and `COPY` first search for the row, and report it without a wait.
+**Cause.** The statement locks each new key exclusively before it searches for duplicates.
 
-**Still open.** `UPDATE`, `MERGE` and upserts wait as before, because only the lock shows whether they must run again. A statement that locks partitions waits too. The manual lists the difference.
+**Failed attempt.** If the key was locked, and nobody had updated or deleted its row, `INSERT` searched first and reported the row without a wait. The transaction simulator failed 10 of 200 seeds:
+a retry takes 23505 as the acknowledgment of its earlier attempt, and the row could come from a commit that `lease` did not record yet. Only the path through the key's lock awaits such a commit.
+That is worse than the wait, so the change was undone. A fix must make that commit a predecessor of the error.
 
-**Cost.** One more lookup in the lock table for each inserted row.
-
-**Test.** `tests/cluster/test_lock_waits.py::test_duplicate_awaits_only_the_writers_of_its_key`
+**Workaround.** Use `ON CONFLICT DO NOTHING`, or retry after 40P01.

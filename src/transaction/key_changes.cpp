@@ -34,19 +34,6 @@ Task<Result<std::optional<std::size_t>>> find_duplicate(Transaction& transaction
   co_return std::ranges::min(duplicates);
 }
 
-/// Returns a new row whose key belongs to a row that other transactions have only locked. As in
-/// PostgreSQL, its error does not await them.
-Task<Result<std::optional<std::size_t>>> find_locked_duplicate(Transaction& transaction,
-                                                               TableId table,
-                                                               const KeyChanges& changes) {
-  KeyChanges locked_changes;
-  for (const auto& [key, change] : changes) {
-    if (transaction.get_row_locker().is_locked_without_change(table, key))
-      locked_changes.emplace(key, change);
-  }
-  co_return co_await find_duplicate(transaction, table, locked_changes);
-}
-
 PendingRowList make_pending_rows(const KeyChanges& changes, const RowBuffer& new_rows) {
   PendingRowList rows;
   for (const auto& [key, change] : changes) {
@@ -83,11 +70,6 @@ Task<Status> change_rows_by_key(Transaction& transaction, const TableState& tabl
     RowKey key{new_rows.partitions[row], has_key ? EncodedKey(new_keys.get_bytes(row))
                                                  : transaction.get_tables().make_row_number()};
     if (std::exchange(changes[std::move(key)].new_row, row) && !duplicate) duplicate = row;
-  }
-  // Any other statement may have read an outdated row, which only its locks would show.
-  if (has_key && !reads_table) {
-    CO_ASSIGN_OR_RETURN(const auto row, co_await find_locked_duplicate(transaction, id, changes));
-    if (row) co_return make_duplicate_error(definition, new_rows.columns, duplicate.value_or(*row));
   }
 
   UniqueChanges unique_changes(transaction, table, changes);

@@ -81,14 +81,6 @@ bool RowLocker::holds_keys(TableId table, std::uint32_t partition) const {
          locks_.holds_lock(target, LockMode::kRowShare);
 }
 
-bool RowLocker::is_locked_without_change(TableId table_id, const RowKey& key) const {
-  const OpenTable& table = write_set_.get_table(table_id);
-  return !table.owns_partition(key.partition) &&
-         !locks_.is_available(make_key_target(table, key.key), LockMode::kAccessExclusive) &&
-         locks_.is_available(make_row_change_target(table, key.key), LockMode::kShared) &&
-         locks_.is_available(make_partition_change_target(table, key.partition), LockMode::kShared);
-}
-
 void RowLocker::begin_statement(bool may_read_proposals, std::function<void()> discard_effects) {
   const std::size_t lock_count = locks_.get_row_lock_count();
   statement_ = {may_read_proposals, std::move(discard_effects), lock_count, lock_count};

@@ -78,10 +78,6 @@ class RowLocker {
   Task<Result<bool>> try_lock_partitions(TableId table, std::span<const std::uint32_t> partitions);
   bool holds_keys(TableId table, std::uint32_t partition) const;
 
-  /// Whether another transaction has locked or awaits `key`, and none has updated or deleted its
-  /// row.
-  bool is_locked_without_change(TableId table, const RowKey& key) const;
-
   /// Declares that the statement updates or deletes rows of `partition`, which it has locked.
   Task<Status> mark_changed_partition(TableId table, std::uint32_t partition);
   /// For the rows because of which ON CONFLICT DO NOTHING skips others. Awaits the transactions
