@@ -16,4 +16,4 @@ or one above it after the second row of a read, counts as a write for several ro
 **Failed attempt.** Taking each sort for one that PostgreSQL also makes left 17 of 995 generated statements wrong: the printer adds sorts that restore the order of a join's input.
 
 **Cost.** 19 of 1,000 generated statements, each with several sequence calls, gave the right values by chance and are now refused; 52 wrong ones are refused.
-Of the 11 that still differ, 10 number their rows in another order with two calls of `nextval`, which is documented. In the other, `RETURNING` after `ON CONFLICT` makes its calls in the order of the join.
+Of the 11 that still differ, 10 number their rows in another order with two calls of `nextval`, which is documented. The other is [Z801](bug-Z801-calls-after-on-conflict-in-join-order.md).

@@ -418,6 +418,7 @@ BUFFERED_READS = [
     "SELECT id, (SELECT {read} + id) FROM ({rows}) q ORDER BY id",
     "SELECT * FROM ({rows}) q, LATERAL (SELECT {read} + id) l ORDER BY id",
     "WITH q AS ({rows}) SELECT {read} FROM q",
+    "SELECT id, {read} FROM ({rows}) q ORDER BY id DESC",
 ]
 
 
@@ -489,6 +490,26 @@ def test_read_with_one_value_for_all_rows_is_answered(connections, statement):
     compare_script(
         connections,
         f"{INVOICE_SETUP}; SELECT nextval('n'); {statement}; TABLE invoices ORDER BY id",
+    )
+
+
+@pytest.mark.parametrize(
+    "action",
+    [
+        "NOTHING RETURNING id, nextval('n')",
+        "NOTHING RETURNING id, CASE id WHEN 41 THEN nextval('n') END, currval('n')",
+        "UPDATE SET number = nextval('n')",
+        "UPDATE SET number = nextval('n') + excluded.number WHERE invoices.id % 4 = 0 RETURNING *",
+        "UPDATE SET number = CASE invoices.id WHEN 40 THEN nextval('n') END RETURNING currval('n')",
+        "UPDATE SET id = -nextval('n') RETURNING id, nextval('invoices_id_seq')",
+    ],
+)
+def test_calls_after_on_conflict_follow_the_proposed_rows(connections, action):
+    compare_script(
+        connections,
+        f"""{INVOICE_SETUP}; INSERT INTO invoices SELECT generate_series(2, 60, 2);
+        INSERT INTO invoices SELECT g, g FROM generate_series(80, 2, -1) g
+        ON CONFLICT (id) DO {action}; TABLE invoices ORDER BY id""",
     )
 
 

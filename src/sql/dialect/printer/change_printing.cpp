@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/dialect/binder/call_effects.h"
 #include "sql/dialect/check_constraints.h"
 #include "sql/dialect/printer/printer.h"
 
@@ -15,6 +16,8 @@ std::string make_first_change_check(std::string_view number) {
                     "ON CONFLICT DO UPDATE command cannot affect row a second time"};
   return fmt::format("({} = -1)", make_minimum_check({fmt::format("-{}", number)}, -1, error));
 }
+
+bool writes_sequence(Bound expression) { return has_effect(expression, EffectKind::kSequence); }
 
 /// Prints a row change as a SELECT of the columns that `TranslatedStatement::duckdb_sql` lists.
 class ChangePrinter {
@@ -34,6 +37,8 @@ class ChangePrinter {
       // Clients match the returned rows to the proposed ones by position, and the join reorders
       // them.
       if (change_.returning.empty()) row_number_.clear();
+      if (std::ranges::any_of(change_.returning, writes_sequence, &BoundOutput::expression))
+        restore_proposed_order();
     }
     Row returned;
     if (!change_.returning.empty()) {
@@ -260,8 +265,18 @@ class ChangePrinter {
     printer_.sources[change_.excluded_source].columns = new_row_;
   }
 
+  /// Undoes the reordering by the join and the windows of ON CONFLICT, for later sequence calls.
+  void restore_proposed_order() {
+    if (std::exchange(has_proposed_order_, true)) return;
+    nest_source();
+    source_sql_ += " ORDER BY " + row_number_[0].sql;
+    nest_source();
+    printer_.sources[change_.excluded_source].columns = new_row_;
+  }
+
   /// Fails for a proposed row whose key is that of a row which an earlier one has written.
   void check_inserted_keys() {
+    has_proposed_order_ = false;
     nest_source();
     source_sql_ +=
         " QUALIFY " + make_first_change_check(fmt::format("CASE WHEN {} THEN {} ELSE 1 END",
@@ -289,6 +304,7 @@ class ChangePrinter {
       source_sql_ += fmt::format(" {} {}", action.condition != nullptr ? "QUALIFY" : "WHERE",
                                  make_first_change_check(number));
     }
+    if (std::ranges::any_of(action.new_row, writes_sequence)) restore_proposed_order();
     for (const auto& [column, updated] : std::views::zip(new_row_, print_new_row(action))) {
       column = make_sql(column.type, "CASE WHEN {} THEN {} ELSE {} END", print_is_new(), column.sql,
                         updated.sql);
@@ -397,6 +413,7 @@ class ChangePrinter {
   Row row_id_;
   Row row_number_;
   Row choice_;
+  bool has_proposed_order_ = false;
   /// The columns that later expressions can read.
   std::vector<Row*> live_rows_{&row_id_, &new_row_, &row_number_, &choice_};
 };
