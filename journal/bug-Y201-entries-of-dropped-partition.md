@@ -12,5 +12,5 @@
 **Fix.** Import refuses to skip a file whose entry precedes the last removal of that name in the history. It prints a statement for each case,
 since `DETACH` and `ATTACH` keep the rows.
 
-**Cost.** One query of the history for an import into a partition table that skips files. Without the drop in the history, or if one transaction also
-gave the new partition rows, the case looks like a `TRUNCATE`, after which the user deletes the entries.
+**Cost.** One query of the history for an import into a partition table that skips files. Without the drop in the history,
+the case looks like a `TRUNCATE`, after which the user deletes the entries.

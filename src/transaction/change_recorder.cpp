@@ -48,10 +48,13 @@ struct PartitionChange {
   std::optional<std::uint64_t> rows_before;
   std::optional<std::uint64_t> rows_after;
   std::string commands;
+  /// Whether the transaction has dropped the partition, and added another with its name.
+  bool is_replaced = false;
 };
 
-std::vector<PartitionChange> list_partition_changes(const PartitionMap& base,
-                                                    const PartitionMap& current) {
+std::vector<PartitionChange> list_partition_changes(
+    const PartitionMap& base, const PartitionMap& current,
+    const std::set<std::string_view>& dropped_names) {
   std::vector<PartitionChange> changes;
   auto base_contents = list_unshared_contents(base, current);
   for (const auto& [name, content] : list_unshared_contents(current, base)) {
@@ -59,8 +62,10 @@ std::vector<PartitionChange> list_partition_changes(const PartitionMap& base,
     if (!base_content) {
       changes.push_back({name, std::nullopt, content.row_count});
     } else if (base_content.mapped().inline_manifest != content.inline_manifest ||
-               base_content.mapped().manifest_list != content.manifest_list) {
-      changes.push_back({name, base_content.mapped().row_count, content.row_count});
+               base_content.mapped().manifest_list != content.manifest_list ||
+               (content.is_empty() && dropped_names.contains(name))) {
+      changes.push_back({name, base_content.mapped().row_count, content.row_count, "",
+                         dropped_names.contains(name)});
     }
   }
   for (const auto& [name, content] : base_contents) changes.push_back({name, content.row_count});
@@ -131,6 +136,7 @@ std::string ChangeRecorder::format_commands(
        entry != commands_.end() && entry->first.table == table &&
        entry->first.partition_name == partition_name;
        ++entry) {
+    if (entry->first.name == kPartitionDrop) continue;
     text += (text.empty() ? "" : ", ") + entry->first.name;
   }
   return text;
@@ -219,8 +225,14 @@ std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
     if (!table.is_changed() || !scope_.contains(id)) continue;
     std::vector<PartitionChange> changes;
     if (table.base && table.current) {
+      std::set<std::string_view> dropped_names;
+      for (auto entry = commands_.lower_bound({id, ""});
+           entry != commands_.end() && entry->first.table == id; ++entry) {
+        const auto& [_, partition_name, command] = entry->first;
+        if (partition_name && command == kPartitionDrop) dropped_names.insert(*partition_name);
+      }
       changes = list_partition_changes(table.base->version->partitions,
-                                       table.current->version->partitions);
+                                       table.current->version->partitions, dropped_names);
     }
     if (const auto& names = scope_.at(id))
       std::erase_if(changes, [&](const auto& change) { return !names->contains(change.name); });
@@ -246,6 +258,8 @@ std::string ChangeRecorder::describe_changes(const WriteSet& write_set) const {
       operation.set_table_name(name.name);
       operation.set_partition_name(change.name);
       operation.set_operation(change.commands.empty() ? kMaintenanceOperation : change.commands);
+      if (change.is_replaced)
+        operation.set_operation(fmt::format("{}, {}", kPartitionDrop, operation.operation()));
       operation.set_rows_before(change.rows_before.value_or(0));
       operation.set_rows_after(change.rows_after.value_or(0));
     }

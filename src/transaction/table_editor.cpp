@@ -370,6 +370,7 @@ void TableEditor::drop_partition(std::size_t index) {
     transaction_.get_recorder().record_removal({entry_.id, partitions_[index].name});
   directory_.remove_partition(partitions_[index]);
   const std::string name(partitions_.get_view(index).name);
+  transaction_.get_recorder().record_command(entry_.id, "DROP PARTITION", name);
   definition_.listed_partition_tables.erase(name);
   for (ColumnDefinition& column : definition_.columns) {
     if (column.default_partitions == std::vector{name}) column.select_default();

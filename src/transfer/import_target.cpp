@@ -85,10 +85,10 @@ Result<std::optional<PartitionRemoval>> PartitionRemoval::fetch(SqlClient& clien
       "$1::text",
       ledger_name, target.stored_oid);
   ASSIGN_OR_RETURN(const auto parent_names, client.fetch_rows(name_query, {target.stored_name}));
-  // If one transaction drops or detaches it and creates it, the partition only loses its rows.
+  // In the history of release 3, a partition that one transaction replaces only loses its rows.
   const char* sql =
       "SELECT lsn, committed_at FROM fenceline.history WHERE schema_name = $1 AND table_name = $2 "
-      "AND partition_name = $3 AND (operation = 'DROP PARTITION' OR rows_before > 0 AND "
+      "AND partition_name = $3 AND (operation ~ '^DROP PARTITION' OR rows_before > 0 AND "
       "rows_after = 0 AND operation !~ 'DELETE|TRUNCATE|UPDATE|MERGE') ORDER BY lsn DESC LIMIT 1";
   std::optional<PartitionRemoval> removal;
   for (const std::vector<std::string>& name : parent_names) {

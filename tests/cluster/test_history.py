@@ -213,7 +213,7 @@ def test_the_view_names_each_change_and_its_author(connect):
         (
             "CREATE TABLE rest PARTITION OF lines DEFAULT; INSERT INTO lines VALUES (9, 0);"
             "COMMIT; DROP TABLE rest; CREATE TABLE rest PARTITION OF lines DEFAULT",
-            [("CREATE TABLE, DROP TABLE", "rest")],
+            [("DROP PARTITION, CREATE TABLE, DROP TABLE", "rest")],
         ),
     ],
 )

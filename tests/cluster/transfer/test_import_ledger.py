@@ -360,6 +360,52 @@ def test_refuses_the_entries_of_a_dropped_partition_table(database, source, stat
     assert source.read_rows() == MONTH_ROWS[2:]
 
 
+REPLACEMENT = f"DROP TABLE target_2; {RECREATION}"
+NEW_ROW = "INSERT INTO target VALUES (3, 3)"
+
+
+@pytest.mark.usefixtures("partition_tables")
+@pytest.mark.parametrize(
+    "transactions",
+    [
+        [f"{REPLACEMENT}; {NEW_ROW}"],
+        [f"UPDATE target SET id = 0 WHERE month = 1; {REPLACEMENT}", NEW_ROW],
+        [f"DELETE FROM target WHERE month = 1; {REPLACEMENT}", NEW_ROW],
+        [f"TRUNCATE target_2; {REPLACEMENT}", NEW_ROW],
+        ["DELETE FROM target_2", REPLACEMENT, NEW_ROW],
+        [
+            "CREATE TABLE staging (LIKE target); INSERT INTO staging VALUES (3, 3)",
+            """ALTER TABLE target DETACH PARTITION target_2; DROP TABLE target_2;
+            ALTER TABLE staging RENAME TO target_2;
+            ALTER TABLE target ATTACH PARTITION target_2 DEFAULT""",
+        ],
+    ],
+)
+def test_refuses_the_entries_of_a_partition_that_one_transaction_replaces(
+    database, source, transactions
+):
+    source.run_import(key="month=1", table="target")
+    source.run_import(key="month=2", table="target_2")
+    for transaction in transactions:
+        database.execute(transaction)
+    assert "former partition" in source.run_import(key="month=2", table="target_2", exit_status=1)
+
+
+@pytest.mark.usefixtures("partition_tables")
+@pytest.mark.parametrize(
+    "transaction",
+    [
+        f"BEGIN; SAVEPOINT s; {REPLACEMENT}; ROLLBACK TO s; {NEW_ROW}; COMMIT",
+        f"""DROP TABLE target_1; CREATE TABLE target_1 PARTITION OF target FOR VALUES IN (1);
+        {NEW_ROW}""",
+    ],
+)
+def test_skips_the_entries_of_a_partition_that_is_not_replaced(database, source, transaction):
+    source.run_import(key="month=2", table="target_2")
+    database.execute(transaction)
+    assert "imported 0 rows" in source.run_import(key="month=2", table="target_2")
+
+
 @pytest.mark.usefixtures("partition_tables")
 def test_one_statement_confirms_the_entries_of_a_reattached_partition(database, source):
     source.run_import(key="month=2", table="target_2")
