@@ -298,14 +298,15 @@ class ScopeSearch {
       for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
         const TableId source{transfer.source_table_id()};
         const TableId target{transfer.target_table_id()};
-        if (tables.contains(source)) neighbors[target] = lsn;
-        if (tables.contains(target)) neighbors[source] = lsn;
+        // No record tells when the target has lost those rows.
+        if (tables.contains(source)) neighbors[target] = Lsn{UINT64_MAX};
+        if (tables.contains(target)) neighbors[source] = std::max(neighbors[source], lsn);
       }
       return true;
     };
     CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
     std::map<TableId, Lsn> holders = lineage.find_holders(tables);
-    holders.merge(neighbors);
+    for (const auto& [id, end_lsn] : neighbors) holders[id] = std::max(holders[id], end_lsn);
     co_return holders;
   }
 

@@ -26,6 +26,7 @@ ReceivedRows::ReceivedRows(const HistoryState& state) : state_(state) {
 
 void ReceivedRows::add_commit(const proto::HistoryCommit& commit) {
   lsn_ = Lsn{commit.lsn()};
+  if (commit.description().format_version() == 0) add_table_transfers(commit.description());
   for (const proto::RowTransfer& transfer : commit.description().row_transfers()) {
     if (!transfer.is_partial()) add_transfer(transfer);
   }
@@ -36,6 +37,27 @@ void ReceivedRows::add_commit(const proto::HistoryCommit& commit) {
           contents_.find({TableId{operation.table_id()}, operation.partition_name()});
       if (entry != contents_.end()) entry->second.is_rewritten = true;
     }
+  }
+}
+
+void ReceivedRows::add_table_transfers(const proto::CommitDescription& description) {
+  std::set<TableId> partitioned_tables;
+  for (const proto::TransactionDescription& transaction : description.transactions()) {
+    for (const proto::HistoryOperation& operation : transaction.operations()) {
+      if (!operation.partition_name().empty())
+        partitioned_tables.insert(TableId{operation.table_id()});
+    }
+  }
+  for (const proto::ContentTransfer& transfer : description.transfers()) {
+    const TableId source{transfer.source_table_id()};
+    const TableId target{transfer.target_table_id()};
+    if (transfer.has_source_lsn() || !partitioned_tables.contains(source) ||
+        partitioned_tables.contains(target))
+      continue;
+    // No record tells whether the target has lost its earlier content.
+    Content& content = contents_[{target, ""}];
+    content.sources.insert(source);
+    content.is_rewritten = false;
   }
 }
 

@@ -40,6 +40,9 @@ class ReceivedRows {
     std::set<TableId> former_sources;
   };
 
+  /// Release 3 names no partition in a transfer. This follows those from a table with partitions to
+  /// one without.
+  void add_table_transfers(const proto::CommitDescription& description);
   void add_transfer(const proto::RowTransfer& transfer);
   /// Returns the tables that have had the content of `location`, its own too.
   std::set<TableId> list_holders(const Location& location) const;

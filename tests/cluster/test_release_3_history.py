@@ -1,5 +1,7 @@
 """The history of release 3 records no rewrite and no transfer of rows."""
 
+import contextlib
+
 import psycopg
 import pytest
 from support.format_fixture import restore_fixture, start_candidate
@@ -12,18 +14,24 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.emulator
 
 
+@contextlib.contextmanager
+def connect_to_candidate(store, directory, *options):
+    with start_candidate(store, directory, *options) as server:
+        server.wait_until_ready()
+        wait_until(lambda: "role=primary" in server.read_log())
+        with psycopg.connect(server.dsn, autocommit=True) as connection:
+            yield connection
+
+
 @pytest.fixture
 def admin(request, tmp_path):
     """`past` selects the position before the last changes of release 3."""
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
         restore_fixture(getattr(request, "param", "release_3"), store)
-        with start_candidate(store, tmp_path / "server") as server:
-            server.wait_until_ready()
-            wait_until(lambda: "role=primary" in server.read_log())
-            with psycopg.connect(server.dsn, autocommit=True) as connection:
-                (lsn,) = connection.execute("SELECT lsn FROM positions").fetchone()
-                connection.past = f"FOR SYSTEM_VERSION AS OF {lsn}"
-                yield connection
+        with connect_to_candidate(store, tmp_path / "server") as connection:
+            (lsn,) = connection.execute("SELECT lsn FROM positions").fetchone()
+            connection.past = f"FOR SYSTEM_VERSION AS OF {lsn}"
+            yield connection
         run_offline_command(store, "verify")
 
 
@@ -48,6 +56,34 @@ def test_purge_reaches_the_source_of_a_transfer(admin, table, source):
     with expect_error("22023"):
         admin.execute(f"SELECT * FROM {source} {admin.past}")
     assert admin.execute(f"SELECT count(*) FROM credits {admin.past}").fetchone() == (40,)
+
+
+def check_purge_of_receivers(admin):
+    (lsn,) = admin.execute("SELECT fenceline_replay_lsn()").fetchone()
+    for table, source in [("payments_3", "payments"), ("new_refunds", "refunds")]:
+        query = f"SELECT count(*) > 0 FROM {table} FOR SYSTEM_VERSION AS OF {lsn}"
+        admin.execute(f"DELETE FROM {table}")
+        assert admin.execute(query).fetchone() == (True,)
+        admin.execute(f"ALTER TABLE {source} PURGE HISTORY")
+        with expect_error("22023"):
+            admin.execute(query)
+
+
+def test_purge_reaches_the_target_of_an_expired_transfer(tmp_path):
+    with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
+        restore_fixture("release_3", store)
+        options = ["--retention=1s", "--history-retention=2s"]
+        with connect_to_candidate(store, tmp_path / "expiry", *options) as admin:
+            wait_until(lambda: not admin.execute("TABLE fenceline.history").fetchall())
+        with connect_to_candidate(store, tmp_path / "purge") as admin:
+            check_purge_of_receivers(admin)
+
+
+def test_purge_reaches_the_target_of_a_transfer_again(admin):
+    admin.execute("VACUUM FULL payments, payments_3, refunds, new_refunds")
+    for table in ("payments_3", "new_refunds"):
+        admin.execute(f"ALTER TABLE {table} PURGE HISTORY")
+    check_purge_of_receivers(admin)
 
 
 @pytest.mark.parametrize("admin", ["release_3_keys"], indirect=True)
