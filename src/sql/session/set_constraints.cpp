@@ -1,5 +1,7 @@
 #include "sql/session/set_constraints.h"
 
+#include <algorithm>
+
 #include "sql/ddl/ddl_execution.h"
 #include "sql/dialect/foreign_keys/reference_enforcement.h"
 #include "sql/query/name_resolution.h"
@@ -72,6 +74,30 @@ Task<Status> execute_set_constraints(SessionState& session,
       CO_RETURN_IF_ERROR(co_await set_mode(context, name, statement.is_deferred, modes));
   }
   co_return co_await run_deferred_checks(session, modes);
+}
+
+void update_constraint_modes(const StatementContext& context, const ddl::Statement& statement,
+                             ConstraintModes& modes) {
+  std::map<ForeignKeyId, bool>& named_modes = modes.named_modes;
+  if (named_modes.empty()) return;
+  const auto* alteration = std::get_if<ddl::AlterTable>(&statement);
+  if (const TableEntry* table = alteration ? find_table(context, alteration->name) : nullptr) {
+    for (const ddl::AlterAction& action : alteration->actions) {
+      // The same statement can add another key of that name.
+      if (const auto* drop = std::get_if<ddl::DropConstraint>(&action))
+        named_modes.erase({table->id, drop->name});
+      if (const auto* rename = std::get_if<ddl::RenameConstraint>(&action)) {
+        if (const auto mode = named_modes.extract({table->id, rename->name}))
+          named_modes[{table->id, rename->new_name}] = mode.mapped();
+      }
+    }
+  }
+  std::erase_if(named_modes, [&](const auto& entry) {
+    const auto& [table, name] = entry.first;
+    const auto version = context.transaction->get_write_set().find_version(table);
+    return version && !std::ranges::contains(version->definition->foreign_keys, name,
+                                             &ForeignKeyDefinition::name);
+  });
 }
 
 Task<Status> run_deferred_checks(SessionState& session, ConstraintModes modes) {

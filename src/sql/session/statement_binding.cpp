@@ -12,6 +12,7 @@
 #include "sql/session/index_build_wait.h"
 #include "sql/session/query_portal.h"
 #include "sql/session/session_state.h"
+#include "sql/session/set_constraints.h"
 #include "sql/session/table_from_query.h"
 #include "sql/session/utility_execution.h"
 #include "sql/session/vacuum_execution.h"
@@ -180,6 +181,9 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
     co_return CommandResult{std::string(tag)};
   }
   Status status = co_await ddl::execute_statement(environment, statement);
+  if (status)
+    update_constraint_modes(environment.context, statement,
+                            session.transaction.get_constraint_modes());
   CO_RETURN_IF_ERROR(co_await session.transaction.finish_write(std::move(status)));
   if (const auto& index = environment.unfinished_index) {
     // A pinned snapshot would defer garbage collection for the whole build.
