@@ -9,8 +9,10 @@
 
 **Cause.** Behind a full receive window, the server probes for a closed client with a ParameterStatus. During a COPY, lib/pq accepts only notices.
 
-**Fix.** A COPY that consumes input needs no probe. One that consumes none sends a notice every 5 s.
+**Fix.** A COPY that consumes input needs no probe. One that consumes none sends a notice every second.
+
+**Failed attempt.** A notice every 5 s caused [P702](bug-P702-closed-client-of-waiting-copy.md).
 
 **Rejected.** Without any probe, the COPY of a killed client would keep its locks while it waits for another.
 
-**Cost.** psql shows that notice. A closed client of a waiting COPY is detected after 6 s instead of 1 s.
+**Cost.** psql shows that notice.

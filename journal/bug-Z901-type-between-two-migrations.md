@@ -11,6 +11,6 @@
 
 **Fix.** It records the parameter types of each named statement at Parse. An outdated statement accepts a binary value only if no other recorded type has values of that size.
 
-**Cost.** One hash and one mutex for each Parse of a named statement with inferred parameters. The record holds about 50,000 texts. For later ones, an outdated statement refuses all binary values of a changed type.
+**Cost.** One hash and one mutex for each Parse of a named statement with inferred parameters. The record is [bounded](bug-P703-wide-statements-fill-type-registry.md). For a text that it lacks, an outdated statement refuses all binary values of a changed type.
 
 **Undetectable, as in PostgreSQL.** A statement that is not outdated, such as one that the pooler parses after the last migration, cannot tell which type its client has learned elsewhere. The manual says to reconnect the clients.

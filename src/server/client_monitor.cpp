@@ -11,8 +11,8 @@ constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kAcknowledgmentTimeout = std::chrono::seconds(8);
 /// With this much unread input, the receive window may be closed.
 constexpr std::size_t kMinBacklogSize = 32 << 10;
-/// A COPY that consumes no input is probed every 5 s.
-constexpr int kStalledCheckCount = 10;
+/// A COPY that consumes no input is probed every second.
+constexpr int kStalledCheckCount = 2;
 
 }  // namespace
 
@@ -27,7 +27,9 @@ void ClientMonitor::check_client() {
   if (is_idle_) return;
   const ClientSocket::PeerStatus peer = socket_.get_peer_status();
   // The requests that a client sends directly before it closes have one interval to complete.
-  if (std::exchange(was_closed_, peer.is_closed) ||
+  // A stalled COPY has had that interval before its probe.
+  const bool is_stalled = stalled_check_count_ >= kStalledCheckCount;
+  if (std::exchange(was_closed_, peer.is_closed) || (peer.is_closed && is_stalled) ||
       peer.unresponsive_duration >= kAcknowledgmentTimeout) {
     lost_count.Increment();
     socket_.close();
@@ -47,8 +49,7 @@ void ClientMonitor::send_probe() {
   } else {
     // During a COPY, lib/pq accepts only a notice, which clients show. A COPY that makes progress
     // needs no probe, since it opens the window.
-    if (++*stalled_check_count_ < kStalledCheckCount) return;
-    stalled_check_count_ = 0;
+    if (++*stalled_check_count_ % kStalledCheckCount != 0) return;
     pgwire::append_notice(probe, "DEBUG", "00000", "COPY is waiting, and reads no input");
   }
   socket_.send_in_background(std::move(probe));

@@ -37,7 +37,7 @@ class ClientMonitor {
   std::shared_ptr<ClientSocket::Timer> timer_;
   /// Whether the previous check found that the client had closed the connection.
   bool was_closed_ = false;
-  /// During a COPY FROM: the checks that found unread input since its last progress or probe.
+  /// During a COPY FROM: the checks that found unread input since its last progress.
   std::optional<int> stalled_check_count_;
 };
 

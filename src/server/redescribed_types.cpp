@@ -14,7 +14,11 @@
 namespace fenceline {
 namespace {
 
+/// Of the signatures of narrow statements, and separately of wide ones, such as multi-row INSERTs.
 constexpr std::size_t kMaxRegistrySize = 8 << 20;
+/// A recorded statement can exceed that by this much, so that a full registry follows migrations.
+constexpr std::size_t kReservedSize = 2 << 20;
+constexpr std::size_t kMaxNarrowParameterCount = 64;
 /// The estimated size of a `Signature` without its elements, including its slot in the registry.
 constexpr std::size_t kSignatureOverhead = 128;
 
@@ -40,13 +44,15 @@ struct BinaryFormat {
 /// The format of each parameter of a statement.
 using Signature = std::vector<BinaryFormat>;
 
-/// A statement has all its signatures here, or none. So nothing is added once it is full.
+/// A statement has all its signatures here, or none. So no statement is added once it is full.
 struct Registry {
   /// Returns false if `key` has no signatures afterwards.
   bool add_signature(std::size_t key, const PreparedStatement& statement) {
     Signature signature(statement.parameter_types.begin(), statement.parameter_types.end());
     if (std::ranges::contains(find_signatures(key), signature)) return true;
-    if (memory_size >= kMaxRegistrySize) {
+    std::size_t& memory_size =
+        signature.size() > kMaxNarrowParameterCount ? wide_memory_size : narrow_memory_size;
+    if (memory_size >= kMaxRegistrySize + (signatures.contains(key) ? kReservedSize : 0)) {
       signatures.erase(key);
       return false;
     }
@@ -74,7 +80,8 @@ struct Registry {
   std::mutex mutex;
   /// By `hash_statement`.
   absl::flat_hash_map<std::size_t, std::vector<Signature>> signatures;
-  std::size_t memory_size = 0;
+  std::size_t narrow_memory_size = 0;
+  std::size_t wide_memory_size = 0;
 };
 
 Registry& get_registry() {

@@ -52,9 +52,9 @@ def open_locking_client(cluster, table, sql):
     return client
 
 
-def assert_rolled_back(cluster, table):
+def assert_rolled_back(cluster, table, timeout_s=20):
     with cluster.connect() as connection:
-        connection.execute("SET lock_timeout = '20s'")
+        connection.execute(f"SET lock_timeout = '{timeout_s}s'")
         update = f"UPDATE {table} SET total = total + 1 RETURNING total"
         assert connection.execute(update).fetchall() == [(1,)]
 
@@ -90,7 +90,8 @@ def test_stalled_copy_sends_only_notices_and_detects_a_closed_client(cluster):
                 client.send_messages([(b"d", b"x" * 1000 + b"\n")] * 1000)
         client.socket.settimeout(60)
         assert client.read_reply() == (b"N", b"00000")
-    assert_rolled_back(cluster, "copying")
+    # Twice the documented time.
+    assert_rolled_back(cluster, "copying", timeout_s=4)
 
 
 def test_vanished_clients_lose_their_locks_but_a_client_that_does_not_read_keeps_them(cluster):

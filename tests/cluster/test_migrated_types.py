@@ -267,6 +267,26 @@ def test_type_from_another_connection_is_accepted_if_its_size_is_unique(cluster,
     assert fetch_column(migrator, "id") == ["7"]
 
 
+def test_wide_statements_do_not_prevent_a_new_description(start_cluster):
+    def format_insertion(row_count):
+        rows = ", ".join(f"(${number + 1})" for number in range(row_count))
+        return f"INSERT INTO payments VALUES {rows}".encode()
+
+    with start_cluster(replicas=0).connect() as client:
+        client.execute("CREATE TABLE payments (id int)")
+        client.pgconn.prepare(b"wide", format_insertion(100))
+        # Their types take 8.4 MB.
+        for index in range(70):
+            sql = f"SELECT {index} IN ({', '.join(f'${number + 1}' for number in range(10_000))})"
+            assert get_sqlstate(client.pgconn.prepare(b"batch", sql.encode())) is None
+            client.execute("DEALLOCATE batch", prepare=False)
+        client.pgconn.prepare(b"shared", format_insertion(1))
+        client.execute("ALTER TABLE payments ALTER id TYPE bigint")
+        for name in (b"wide", b"shared"):
+            assert client.pgconn.describe_prepared(name).param_type(0) == INT8_OID
+        assert insert_binary(client, (7).to_bytes(8)) is None
+
+
 @pytest.mark.parametrize("type_name", ["real", "text", "bigint", "numeric"])
 def test_reverted_migration_misreads_no_described_type(client, migrator, type_name):
     prepare_shared_insertion(client)
