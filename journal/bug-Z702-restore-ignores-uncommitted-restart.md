@@ -6,7 +6,7 @@ Found by a model-run review. After `BEGIN; ALTER SEQUENCE ... RESTART 1000` and 
 
 **Fix.** It also reads the counters that the open transaction has given each source, from its write set and from `ReplacedCounters`.
 
-**Limit.** No committed definition names a counter that one transaction both creates and replaces or drops. A later transaction's restore therefore cannot skip its values.
+**Limit.** No committed definition names a counter that one transaction both creates and replaces or drops. A later transaction's restore therefore cannot skip its values; see [Z704](bug-Z704-counter-between-two-restarts.md).
 
 **Cost.** None.
 

@@ -333,3 +333,16 @@ def test_restore_ignores_isolated_rows_near_the_limit(writer, type_name, increme
                 writer.execute(INSERT.format(table))
         else:
             assert fetch_value(writer, INSERT.format(table)) == next_id
+
+
+@pytest.mark.xfail(
+    reason="Z704: no committed definition names that counter", raises=AssertionError, strict=True
+)
+def test_restore_skips_the_values_between_two_restarts_of_an_earlier_transaction(writer):
+    past = commit(writer, f"CREATE TABLE notes (id serial); {INSERT.format('notes')}")
+    writer.execute(
+        f"""ALTER SEQUENCE notes_id_seq RESTART 1000; {INSERT.format("notes")};
+        ALTER SEQUENCE notes_id_seq RESTART"""
+    )
+    writer.execute(f"RESTORE TABLE notes {past}")
+    assert fetch_value(writer, INSERT.format("notes")) > 1000

@@ -48,6 +48,39 @@ def test_retry_waits_until_the_lease_records_the_first_attempt(deployment):
         first_attempt.result()
 
 
+def test_retry_waits_although_another_retry_has_the_lock_of_its_key(deployment):
+    hold = deployment.store.add_fault("hold_before", **LEASE_WRITES)
+    with deployment.connect() as first, deployment.connect() as second:
+        first_attempt = run_in_background(first.execute, INSERT)
+        wait_for_fault(deployment.store, hold)
+        wait_count = count_waits(deployment, "commit")
+        retry = run_in_background(second.execute, INSERT)
+        wait_until(lambda: count_waits(deployment, "commit") > wait_count)
+        try:
+            assert_retries_wait_for_lease(deployment, hold)
+        except BaseException:
+            deployment.store.remove_fault(hold)
+            raise
+        first_attempt.result()
+        assert retry.exception().sqlstate == "23505"
+
+
+@pytest.mark.uninstrumented(reason="it waits 30 s for the commit timeout")
+def test_primary_follows_a_setval_whose_outcome_was_unknown(deployment):
+    with deployment.connect() as connection:
+        connection.execute("CREATE TABLE notes (id serial)")
+        connection.execute("INSERT INTO notes VALUES (DEFAULT), (DEFAULT)")
+        (lsn,) = connection.execute("SELECT fenceline_commit_lsn()").fetchone()
+        hold = deployment.store.add_fault("hold_before", **LEASE_WRITES)
+        with pytest.raises(psycopg.errors.SerializationFailure, match="may or may not"):
+            connection.execute("SELECT setval('notes_id_seq', 1, false)")
+        deployment.store.remove_fault(hold)
+        position = connection.execute("SELECT last_value, is_called FROM notes_id_seq").fetchone()
+        connection.execute(f"RESTORE TABLE notes FOR SYSTEM_VERSION AS OF {lsn}")
+        assert connection.execute("SELECT nextval('notes_id_seq')").fetchone()[0] > 2
+        assert position == (1, False)
+
+
 @pytest.mark.parametrize(
     "statement", ["CREATE TABLE IF NOT EXISTS added (id int)", "DROP TABLE IF EXISTS requests"]
 )

@@ -165,8 +165,10 @@ Task<> SequenceAllocator::run_write(Counter initial, NamedSequence sequence,
   // On the thread of `executor_`, the task can start while its caller holds `mutex_`.
   co_await yield_executor();
   Status status = co_await await_without_exceptions(commit_write(initial, sequence, position));
+  const bool is_outcome_unknown =
+      !status && status.error().code == ErrorCode::kCommitOutcomeUnknown;
   // The outcome of the client's own transaction is known: it has not committed.
-  if (!status && status.error().code == ErrorCode::kCommitOutcomeUnknown) {
+  if (is_outcome_unknown) {
     status = make_error(ErrorCode::kSerializationFailure,
                         "cannot store the position of sequence \"{}\": {}; retry the statement",
                         sequence.name, status.error().message);
@@ -175,6 +177,8 @@ Task<> SequenceAllocator::run_write(Counter initial, NamedSequence sequence,
     const std::scoped_lock lock(mutex_);
     Counter& counter = get_counter(sequence.definition);
     counter.has_failed = !status;
+    // The stored position is then either `position` or the former one.
+    if (is_outcome_unknown && position) counter.stored.reset();
     counter.write.reset();
   }
   initial.write->set(std::move(status));
