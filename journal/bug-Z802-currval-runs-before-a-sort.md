@@ -9,6 +9,6 @@
 
 **Cause.** Only a select list with an effect was deferred past the sort.
 
-**Fix.** A volatile select list also follows the sort if a sequence call precedes it. The rule of Z304 then applies to that sort.
+**Fix.** A select list with `currval` or `lastval` also follows the sort. The rule of Z304 then applies to that sort.
 
 **Cost.** Unless the write is for the first row, the query fails with 0A000, since PostgreSQL's plan decides whether it sorts at all.

@@ -247,6 +247,18 @@ def test_statement_waits_for_a_renamed_index(start_index_cluster):
         assert is_index_valid(writer)
 
 
+def test_statement_waits_for_an_index_that_takes_the_name_of_a_dropped_one(start_index_cluster):
+    cluster = start_index_cluster()
+    with cluster.connect() as writer:
+        block = create_lines(cluster)
+        writer.execute("CREATE INDEX former ON lines (id, code)")
+        with hold_build(cluster, block) as (_, build):
+            writer.execute("DROP INDEX former; ALTER INDEX lines_code RENAME TO former")
+        build.result()
+        writer.execute("ALTER INDEX former RENAME TO lines_code")
+        assert is_index_valid(writer)
+
+
 def test_statement_reports_a_missing_block(start_cluster):
     cluster = start_cluster(*OPTIONS, "--migration-interval=10ms", replicas=0)
     block = create_lines(cluster)

@@ -454,4 +454,19 @@ def test_restore_of_a_partition_table_names_its_parent(writer):
     )
     with expect_error("42P01") as raised:
         writer.execute(f"RESTORE TABLE t_1 {past}")
-    assert "RESTORE TABLE t PARTITION t_1" in str(raised.value)
+    schema = writer.execute("SELECT current_schema()").fetchone()[0]
+    assert f"RESTORE TABLE {schema}.t PARTITION t_1" in str(raised.value)
+
+
+def test_suggested_restore_of_a_partition_has_quotes_and_a_schema(writer):
+    past = commit(
+        writer,
+        """CREATE SCHEMA "Billing";
+        CREATE TABLE "Billing"."Lines" (id int) PARTITION BY LIST (id);
+        CREATE TABLE "Billing"."Lines_1" PARTITION OF "Billing"."Lines" DEFAULT""",
+    )
+    writer.execute('INSERT INTO "Billing"."Lines" VALUES (1)')
+    with expect_error("42P01") as raised:
+        writer.execute(f'RESTORE TABLE "Billing"."Lines_1" {past}')
+    writer.execute(f"{raised.value.diag.message_primary.partition('; use ')[2]} {past}")
+    assert writer.execute('TABLE "Billing"."Lines"').fetchall() == []

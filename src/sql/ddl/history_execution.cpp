@@ -10,6 +10,7 @@
 #include "sql/query/partition_tables.h"
 #include "sql/query/past_tables.h"
 #include "sql/query/privileges.h"
+#include "sql/query/sequence_access.h"
 #include "sql/query/table_locking.h"
 
 namespace fenceline::ddl {
@@ -127,8 +128,9 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
     co_return make_error(
         find_table(context, past_name) != nullptr ? ErrorCode::kWrongObjectType
                                                   : ErrorCode::kUndefinedTable,
-        "\"{0}\" was a partition at that position; use RESTORE TABLE {1} PARTITION {0}",
-        statement.name.name, parent->name);
+        "\"{}\" was a partition at that position; use RESTORE TABLE {} PARTITION {}",
+        statement.name.name, quote_qualified_name({parent->schema, parent->name}),
+        quote_identifier(statement.name.name));
   }
   CO_ASSIGN_OR_RETURN(const TableEntry* const entry, resolve_table(context, past_name));
   const CatalogSnapshot& past_snapshot = *context.past_tables->find_snapshot(past_name);

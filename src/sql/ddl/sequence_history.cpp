@@ -30,18 +30,18 @@ bool has_integer_type(const ColumnDefinition* column) {
 
 /// Returns the position of `sequence` after the values of the integer `column` within its bounds.
 /// Values in a margin at its limit mark special rows, unless an equally wide range before that
-/// margin has a value too. The margin is 1/1024 of the whole range, or else one step.
+/// margin has a value too. The margin is 1/1024 of the range from the start, or else one step. The
+/// former also needs a value before it.
 Task<Result<std::optional<SequencePosition>>> find_column_position(
     const StatementContext& context, const SequenceDefinition& sequence, const TableState& table,
     const ColumnDefinition& column) {
   constexpr int kMarginDivisor = 1024;
   const bool is_ascending = sequence.increment > 0;
   const Int128 limit = is_ascending ? sequence.maximum : sequence.minimum;
-  const auto width =
-      static_cast<std::int64_t>((Int128{sequence.maximum} - sequence.minimum) / kMarginDivisor);
+  const auto width = static_cast<std::int64_t>((limit - sequence.start) / kMarginDivisor);
   // Both have the sign of the increment.
   const std::array margins{
-      is_ascending ? std::max(width, sequence.increment) : std::min(-width, sequence.increment),
+      is_ascending ? std::max(width, sequence.increment) : std::min(width, sequence.increment),
       sequence.increment};
   const std::string bounds =
       fmt::format("BETWEEN '{}'::bigint AND '{}'::bigint", sequence.minimum, sequence.maximum);
@@ -63,7 +63,8 @@ Task<Result<std::optional<SequencePosition>>> find_column_position(
   };
   for (std::size_t index = 0; index < margins.size(); ++index) {
     const std::optional<SequencePosition> position = get_position(index);
-    if (!position || !precedes_value(sequence, limit, position->value + 2 * Int128{margins[index]}))
+    if (position ? !precedes_value(sequence, limit, position->value + 2 * Int128{margins[index]})
+                 : margins[index] == sequence.increment)
       co_return position;
   }
   co_return get_position(margins.size());
@@ -255,6 +256,7 @@ Task<Result<std::optional<Int128>>> SequenceHistory::find_unused_value(
   if (is_copied) counters.emplace(target.counter_id, target);
   std::vector<std::optional<SequencePosition>> positions;
   const std::vector<const ColumnDefinition*> columns = list_past_columns(context, sources);
+  const bool can_use_rows = !columns.empty() && std::ranges::all_of(columns, has_integer_type);
   bool has_ignored_position = false;
   for (const auto& [counter_id, sequence] : counters) {
     std::deque<FormerPosition> former_positions;
@@ -264,14 +266,17 @@ Task<Result<std::optional<Int128>>> SequenceHistory::find_unused_value(
       CO_ASSIGN_OR_RETURN(const auto position,
                           accept_lost_position(co_await read_counter(context, sequence)));
       const auto set_position = set_positions_.find(counter_id);
-      const bool is_set = set_position != set_positions_.end() && set_position->second == position;
+      // A copy keeps the position of its original, unless the rows can replace that.
+      const bool is_set = set_position != set_positions_.end() &&
+                          set_position->second == position &&
+                          (can_use_rows || counter_id != target.counter_id);
       if (position) former_positions.push_back({*position, is_set});
     }
     if (has_unrecorded_rewinds_) {
       CO_ASSIGN_OR_RETURN(positions.emplace_back(), accept_lost_position(co_await read_counter(
                                                         context, sequence, *past_snapshot_)));
     }
-    if (!columns.empty() && std::ranges::all_of(columns, has_integer_type))
+    if (can_use_rows)
       CO_RETURN_IF_ERROR(co_await add_earlier_positions(context, sequence, former_positions));
     for (const auto& [position, is_set] : former_positions) {
       const bool is_ignored = is_set && is_exhausted(sequence, position);

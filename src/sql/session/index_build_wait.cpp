@@ -20,8 +20,9 @@ struct AwaitedIndex {
     auto index = std::ranges::find(indexes, name, &IndexDefinition::name);
     if (index == indexes.end() && former != last_indexes.end()) {
       index = std::ranges::find_if(indexes, [&](const IndexDefinition& other) {
+        const auto namesake = std::ranges::find(last_indexes, other.name, &IndexDefinition::name);
         return other.columns == former->columns &&
-               !std::ranges::contains(last_indexes, other.name, &IndexDefinition::name);
+               (namesake == last_indexes.end() || namesake->columns != other.columns);
       });
     }
     if (index == indexes.end()) return nullptr;

@@ -11,6 +11,16 @@
 namespace fenceline::dialect {
 namespace {
 
+/// Whether `expression` calls currval() or lastval() outside of subqueries.
+bool reads_sequence(Bound expression) {
+  if (!expression->flags.is_volatile) return false;
+  bool is_found = expression->kind == BoundKind::kCall &&
+                  (expression->name == "currval" || expression->name == "lastval");
+  visit_operands(*expression,
+                 [&](Bound operand) { is_found = is_found || reads_sequence(operand); });
+  return is_found;
+}
+
 /// Prints the clauses of one SELECT, and is the current level of the printer for its lifetime.
 class SelectPrinter {
  public:
@@ -87,8 +97,6 @@ class SelectPrinter {
   /// Whether the rows may arrive in another order than that of `input_order`.
   bool needs_sort_ = false;
   bool is_ordered_by_row_id_ = false;
-  /// Whether the select list is volatile, and follows a sequence call, such as one in FROM.
-  bool may_read_earlier_effects_ = false;
   /// What `project_sorted_rows` has done.
   bool has_sorted_rows_ = false;
   bool has_printed_limit_ = false;
@@ -243,7 +251,9 @@ bool SelectPrinter::defers_effects() const {
   const bool is_sorted = !query_.order_by.empty();
   return (is_sorted || query_.limit != nullptr || needs_sort_) && !query_.from.empty() &&
          (!query_.is_distinct || (is_sorted && !query_.distinct_on.empty())) &&
-         (has_output_with_effect(query_) || (is_sorted && may_read_earlier_effects_));
+         (has_output_with_effect(query_) ||
+          (is_sorted && !has_set_returning_calls() &&
+           std::ranges::any_of(query_.outputs, reads_sequence, &BoundOutput::expression)));
 }
 
 bool SelectPrinter::can_limit_sorted_rows() const {
@@ -488,9 +498,6 @@ PrintedQuery SelectPrinter::print_select(QueryUse use) {
   first_output_rank_ = printer_.fixed_call_rank.value_or(printer_.sequence_calls.size());
   const auto outputs = query_.outputs | std::views::transform(&BoundOutput::expression) |
                        std::ranges::to<std::vector>();
-  may_read_earlier_effects_ =
-      !printer_.sequence_calls.empty() &&
-      std::ranges::any_of(outputs, [](Bound output) { return output->flags.is_volatile; });
   const std::vector<Bound> window_calls = find_nodes(outputs, BoundKind::kWindowCall);
   const std::vector<Bound> unrepeatable_outputs = find_unrepeatable_outputs();
   // The keys of `add_element_keys` repeat each array.
