@@ -55,6 +55,9 @@ def run_script(system, script):
 
 
 DIFFERENT_SCRIPTS = {
+    "P602": """CREATE DOMAIN amount AS int CONSTRAINT required NOT NULL;
+        SELECT count(*) FROM information_schema.check_constraints
+        WHERE constraint_name = 'required'""",
     "G103": """DECLARE c CURSOR FOR SELECT pg_try_advisory_xact_lock(n)
         FROM generate_series(1, 5) n; FETCH 1 FROM c;
         SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'""",
