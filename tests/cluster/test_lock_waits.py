@@ -9,8 +9,9 @@ import pytest
 from support.cluster import Cluster
 from support.compared_sessions import LONG_LEASE_OPTIONS, Sessions, fetch_value
 from support.held_commits import hold_commit
-from support.interleavings import compare_transactions, parse_steps
+from support.interleavings import compare_transactions, open_sessions, parse_steps
 from support.statements import copy_in, expect_error
+from support.transaction_waits import start_blocked_statement
 from support.waiting import wait_until
 
 SETUP = """DROP TABLE IF EXISTS c, t; CREATE TABLE t (id int {}, name text);
@@ -102,6 +103,22 @@ def test_duplicate_does_not_await_the_locks_of_its_key(cluster, holder, change):
         second.execute("SET lock_timeout = 0; INSERT INTO t VALUES (9); RESET lock_timeout")
         with pytest.raises(psycopg.errors.UniqueViolation):
             second.execute(change)
+
+
+@pytest.mark.xfail(
+    reason="Z705: a statement keeps the locks of its earlier runs",
+    raises=psycopg.errors.LockNotAvailable,
+    strict=True,
+)
+def test_waiter_keeps_no_lock_of_a_deleted_row(cluster):
+    with open_sessions(cluster, DEFAULT_SETUP) as ((deleter, waiter, inserter), executor):
+        deleter.execute("BEGIN; DELETE FROM t WHERE id = 2")
+        waiter.execute("BEGIN")
+        sql = "UPDATE t SET name = 'new' WHERE id = 2"
+        update = start_blocked_statement(cluster, executor, waiter, sql)
+        deleter.execute("COMMIT")
+        assert update.result().rowcount == 0
+        inserter.execute("SET lock_timeout = '100ms'; INSERT INTO t VALUES (2)")
 
 
 def test_rows_are_locked_in_the_order_of_the_query(cluster, postgres):
