@@ -59,6 +59,16 @@ Task<Status> require_no_database_key(ObjectStore& target) {
   co_return make_refusal(fmt::format("--to has no `lease`, but the key `{}` of a database", **key));
 }
 
+/// A slot of an interrupted pass would follow `state` once that is published. It can be one of a
+/// copy of the database, which has the same incarnation.
+Task<Status> check_next_slot(ObjectStore& target, const LogState& state) {
+  const std::string key = format_slot_key(state.next_slot);
+  CO_ASSIGN_OR_RETURN(const ObjectContent stored, co_await read_if_present(target, key));
+  const auto slot = decode_log_object<proto::LogSlot>(stored.bytes);
+  if (!slot || state.is_next_slot(*slot)) co_return Status();
+  co_return make_refusal(fmt::format("--to has a {} that does not continue the source's log", key));
+}
+
 /// Returns the primary that wrote `bytes` as the fence of `epoch`, or 0 for any other object.
 std::uint64_t find_fence_writer(const SharedBytes& bytes, Epoch epoch) {
   const auto slot = decode_log_object<proto::LogSlot>(bytes);
@@ -222,6 +232,7 @@ Task<Status> BackupLog::copy_fence(ObjectReader& source, SlotIndex index, Epoch 
 Task<Status> BackupLog::append_slots(FetchedLog log) {
   FENCELINE_ASSERT(!log.slots.empty() &&
                    state_.next_slot + log.slots.size() == log.state.next_slot);
+  CO_RETURN_IF_ERROR(co_await check_next_slot(*target_, log.state));
   if (log.state.get_epoch() > state_.get_epoch())
     CO_RETURN_IF_ERROR(co_await write_log_end(log.state.get_epoch()));
   const auto create_slot = [&](std::size_t offset) {
@@ -242,6 +253,7 @@ Task<Status> BackupLog::append_slots(FetchedLog log) {
 }
 
 Task<Status> BackupLog::write_checkpoint(ObjectReader& source, LogState state, bool needs_sweep) {
+  CO_RETURN_IF_ERROR(co_await check_next_slot(*target_, state));
   CO_RETURN_IF_ERROR(co_await copy_fences(source, state, state_.next_slot));
   Checkpoint checkpoint = encode_checkpoint(state);
   checkpoint.pointer.set_needs_sweep(needs_sweep);

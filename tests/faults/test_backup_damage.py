@@ -212,21 +212,46 @@ def test_target_whose_first_listed_object_is_deleted_is_refused(start_cluster):
     assert "--to has no `lease`, but the key `objects/" in result.stderr
 
 
+def create_diverged_copies(cluster, backup, original_statements, copy_statements):
+    """Both continue with the same epoch. Returns the LSN of `backup`, both, and that of the last."""
+    with cluster.connect() as writer:
+        writer.execute("CREATE TABLE notes (note text); CREATE TABLE drafts (id integer)")
+    cluster.send_signal("candidate-1")
+    lsn = parse_report(backup.run_backup())["lsn"]
+    objects = read_objects(Backup(cluster, "database"))
+    original, copy = (copy_objects(cluster, prefix, objects) for prefix in ("original", "copy"))
+    for database, statements in [(original, original_statements), (copy, copy_statements)]:
+        with database.connect("candidate", "--store-relation=copy") as writer:
+            wait_until(lambda: not writer.execute("SELECT pg_is_in_recovery()").fetchone()[0])
+            for statement in statements:
+                copy_lsn = commit_script(writer, statement)
+    return lsn, original, copy, copy_lsn
+
+
+def test_slots_of_an_interrupted_run_do_not_follow_those_of_a_copy(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    lsn, original, copy, _ = create_diverged_copies(
+        cluster, backup, ["INSERT INTO notes VALUES ('original')"] * 4, ["DROP TABLE drafts"]
+    )
+    # A run writes its slots concurrently, so it can leave only the later ones.
+    slots = read_objects(original, "log/")
+    last_key = max(copy.list_keys("log/"))
+    write_objects(backup, {key: body for key, body in slots.items() if key > last_key})
+    backup.source_arguments = copy.store_arguments
+    result = backup.run_backup()
+    assert result.returncode == 1
+    assert "does not continue the source's log" in result.stderr
+    assert parse_report(backup.run_offline_command("verify"))["lsn"] == lsn
+
+
 @pytest.mark.parametrize("note", ["x", "original", "a row of the original"])
 def test_objects_of_an_interrupted_run_are_not_taken_for_those_of_a_copy(start_cluster, note):
     cluster = start_cluster(replicas=0)
     backup = Backup(cluster)
-    with cluster.connect() as writer:
-        writer.execute("CREATE TABLE notes (note text)")
-    cluster.send_signal("candidate-1")
-    lsn = parse_report(backup.run_backup())["lsn"]
-    # Both databases continue with the same epoch, and so with the same object IDs.
-    objects = read_objects(Backup(cluster, "database"))
-    original, copy = (copy_objects(cluster, prefix, objects) for prefix in ("original", "copy"))
-    for database, value in [(original, note), (copy, "diverged")]:
-        with database.connect("candidate", "--store-relation=copy") as writer:
-            wait_until(lambda: not writer.execute("SELECT pg_is_in_recovery()").fetchone()[0])
-            copy_lsn = commit_script(writer, f"INSERT INTO notes VALUES ('{value}')")
+    lsn, original, copy, copy_lsn = create_diverged_copies(
+        cluster, backup, *([f"INSERT INTO notes VALUES ('{text}')"] for text in (note, "diverged"))
+    )
     denial = cluster.store.add_fault("error", status=403, method="PUT", key="backup/*.table")
     backup.source_arguments = original.store_arguments
     assert "AccessDenied" in backup.run_backup().stderr
