@@ -213,7 +213,7 @@ def test_target_whose_first_listed_object_is_deleted_is_refused(start_cluster):
 
 
 def create_diverged_copies(cluster, backup, original_statements, copy_statements):
-    """Both continue with the same epoch. Returns the LSN of `backup`, both, and that of the last."""
+    """Returns the LSN of `backup`, two copies with one epoch, and the LSN of the second."""
     with cluster.connect() as writer:
         writer.execute("CREATE TABLE notes (note text); CREATE TABLE drafts (id integer)")
     cluster.send_signal("candidate-1")
