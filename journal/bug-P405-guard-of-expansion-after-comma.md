@@ -12,7 +12,6 @@ locking clause, in `UPDATE`, or if the call was an input of a later join.
 
 **Fix.** `print_from` filters each item that precedes such an expansion.
 
-**Not changed.** `WHERE` does not guard an expansion within the nullable input of an outer join. PostgreSQL's planner
-first reduces that join if the condition rejects NULL. Fenceline's binder has no such analysis.
+**Not changed.** The nullable input of an outer join is [Z501](bug-Z501-guard-of-expansion-in-outer-join.md).
 
 **Cost.** None.
