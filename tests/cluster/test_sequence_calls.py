@@ -521,6 +521,15 @@ def test_calls_after_on_conflict_follow_the_proposed_rows(connections, action):
     )
 
 
+@pytest.mark.parametrize("call", ["random() < 2", "gen_random_uuid() IS NULL", "currval('n')"])
+def test_query_after_nextval_can_sort_by_a_set_returning_call(connections, call):
+    compare_script(
+        connections,
+        f"""CREATE SEQUENCE n; WITH w AS (SELECT nextval('n') id)
+        SELECT id, unnest(ARRAY[20, 10]) amount, {call} FROM w ORDER BY amount""",
+    )
+
+
 @pytest.mark.parametrize("items", ["to_jsonb(n), '2'", "to_jsonb(n), '2', '5'"])
 @pytest.mark.parametrize(
     "query",

@@ -55,6 +55,9 @@ def run_script(system, script):
 
 
 DIFFERENT_SCRIPTS = {
+    "Z803": """CREATE SEQUENCE s; CREATE TABLE t (number bigint);
+        INSERT INTO t VALUES ((SELECT nextval('s'))), ((SELECT nextval('s')))
+        RETURNING currval('s')""",
     "Z501": """CREATE TABLE documents (body jsonb); INSERT INTO documents VALUES ('[1]'), ('{}');
         SELECT count(*) FROM documents CROSS JOIN jsonb_array_elements_text(body) e
         RIGHT JOIN generate_series(1, 2) n ON n::text = e WHERE jsonb_typeof(body) = 'array'""",
