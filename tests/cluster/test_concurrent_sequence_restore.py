@@ -53,6 +53,15 @@ def test_restored_sequence_follows_a_block_that_another_session_has_reserved(ses
     assert min(take_values(other)) > block_end
 
 
+@pytest.mark.xfail(reason="Z502: setval hides the values", raises=AssertionError, strict=True)
+def test_restored_sequence_follows_the_values_before_a_backward_setval(sessions):
+    restorer, other = sessions
+    values = take_values(other)
+    other.execute("SELECT setval('t_id_seq', 1)")
+    restorer.execute("COMMIT")
+    assert min(take_values(other)) > max(values)
+
+
 def test_commit_fails_if_both_sessions_have_taken_a_value(sessions):
     restorer, other = sessions
     [value] = take_values(restorer, 1)
