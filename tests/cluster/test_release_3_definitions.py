@@ -12,9 +12,9 @@ pytestmark = pytest.mark.emulator
 
 
 @pytest.fixture
-def client(tmp_path):
+def client(request, tmp_path):
     with StoreEmulator(BIN_DIRECTORY, tmp_path / "store") as store:
-        restore_fixture("release_3_definitions", store)
+        restore_fixture(getattr(request, "param", "release_3_definitions"), store)
         with start_candidate(store, tmp_path / "server") as server:
             server.wait_until_ready()
             wait_until(lambda: "role=primary" in server.read_log())
@@ -47,3 +47,21 @@ def test_name_of_two_partitions_keeps_its_meaning(client, renamed):
     assert client.execute(parent).fetchall() == [("lines_eu",)]
     client.execute(f"ALTER TABLE {renamed} RENAME TO entries")
     assert client.execute("TABLE lines_eu_2").fetchall() == [(2, 99)]
+
+
+@pytest.mark.parametrize("client", ["release_3_views"], indirect=True)
+def test_printed_view_keeps_the_meaning_of_the_name_value(client):
+    expected_rows = {
+        "comma": [("1", 9)],
+        "subquery": [("9",)],
+        "unaliased": [(9,)],
+        "numbered": [("1", 9, 1)],
+        "listed": [("1", 9)],
+        "selected": [(9, "1")],
+    }
+    for name, rows in expected_rows.items():
+        assert client.execute(f"TABLE {name}").fetchall() == rows
+        for view in (name, f"{name}_copy"):
+            (definition,) = client.execute(f"SELECT pg_get_viewdef('{view}')").fetchone()
+            assert client.execute(definition).fetchall() == rows, definition
+            client.execute(f"CREATE VIEW {view}_copy AS {definition}")

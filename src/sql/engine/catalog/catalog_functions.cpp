@@ -17,6 +17,7 @@
 #include "sql/query/sequence_access.h"
 #include "sql/query/setting_values.h"
 #include "sql/query/token_cursor.h"
+#include "sql/query/value_columns.h"
 #include "sql/query/view_query.h"
 
 namespace fenceline {
@@ -192,7 +193,7 @@ Value get_view_definition(Call call) {
     if (table == nullptr) return Null();
     sources.push_back({call.objects->format_name(*table), table->definition});
   }
-  const std::string query = format_view_query(view, sources);
+  const std::string query = add_former_column_aliases(format_view_query(view, sources));
   const auto names = std::ranges::to<std::vector>(relation->columns |
                                                   std::views::transform(&ColumnDefinition::name));
   if (names == view.output_names) return fmt::format(" {};", query);
