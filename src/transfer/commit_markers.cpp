@@ -23,6 +23,13 @@ fs::path make_sibling_path(fs::path path, const std::string& name) {
   return path.replace_filename(name);
 }
 
+/// Omits the extensions of a job's file, which change if the user decompresses it.
+fs::path normalize_path(const fs::path& path) {
+  const std::string name = path.filename();
+  if (find_transaction_id(path).empty()) return path;
+  return make_sibling_path(path, name.substr(0, name.find('.', name.find("-tid-"))));
+}
+
 }  // namespace
 
 bool CommitMarkers::is_marker(const fs::path& path) {
@@ -40,7 +47,8 @@ void CommitMarkers::add_marker(const fs::path& path, std::string_view content) {
   const auto add_paths = [&](const char* key, std::set<fs::path>& paths) {
     if (!document.contains(key)) return;
     for (const nlohmann::json& name : document[key]) {
-      if (name.is_string()) paths.insert(make_sibling_path(path, name.get<std::string>()));
+      if (name.is_string())
+        paths.insert(normalize_path(make_sibling_path(path, name.get<std::string>())));
     }
   };
   add_paths("added", added_paths_);
@@ -51,10 +59,10 @@ Status CommitMarkers::check_file(const fs::path& path) const {
   const auto has_marker = [&](const std::string& prefix) {
     return marker_paths_.contains(make_sibling_path(path, prefix + find_transaction_id(path)));
   };
-  const bool is_removed = removed_paths_.contains(path);
+  const bool is_removed = removed_paths_.contains(normalize_path(path));
   // VACUUM also deletes the markers of old commits.
-  if (!is_removed &&
-      (added_paths_.contains(path) || (!has_marker("_started_") && !has_marker("_committed_"))))
+  if (!is_removed && (added_paths_.contains(normalize_path(path)) ||
+                      (!has_marker("_started_") && !has_marker("_committed_"))))
     return {};
   return make_error(ErrorCode::kDataException,
                     "the _started_ and _committed_ markers of its directory show that {} is {}; "

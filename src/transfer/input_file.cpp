@@ -101,9 +101,12 @@ Status check_file_set(std::span<const fs::path> names) {
     std::error_code error;
     const fs::path target = fs::canonical(path, error);
     if (error) continue;
-    if (directories.insert(target.parent_path()).second)
-      RETURN_IF_ERROR(read_commit_markers(target.parent_path(), markers));
-    RETURN_IF_ERROR(markers.check_file(target));
+    // The markers can be beside a symbolic link, or beside its target.
+    for (const fs::path& file : {fs::absolute(path), target}) {
+      if (directories.insert(file.parent_path()).second)
+        RETURN_IF_ERROR(read_commit_markers(file.parent_path(), markers));
+      RETURN_IF_ERROR(markers.check_file(file));
+    }
     ASSIGN_OR_RETURN(std::string identity, get_file_identity(target));
     const auto [entry, is_new] = names_by_identity.emplace(std::move(identity), name);
     if (is_new) continue;

@@ -73,3 +73,18 @@ def test_refuses_a_stale_file(import_files, stale_name, markers, state):
 def test_loads_appended_files(import_files, markers):
     contents = COMMITTED_FILES | markers | {OLD_NAME: ROWS, "rows.csv": ROWS}
     assert import_files(contents) == [(1,)] * 3
+
+
+def test_markers_apply_to_decompressed_files(import_files):
+    marker = format_marker([f"{NEW_NAME}.gz"], [f"{OLD_NAME}.gz"])
+    contents = COMMITTED_FILES | {"_committed_22": marker}
+    assert import_files(contents) == [(1,)]
+    assert f"{OLD_NAME} is overwritten" in import_files(contents | {OLD_NAME: ROWS})
+
+
+def test_markers_apply_to_a_symbolic_link_beside_them(run_import, tmp_path):
+    (tmp_path / "content").write_text(ROWS)
+    (tmp_path / "export").mkdir()
+    (tmp_path / "export/_committed_22").write_text(format_marker([], [OLD_NAME]))
+    (tmp_path / "export" / OLD_NAME).symlink_to("../content")
+    assert f"{OLD_NAME} is overwritten" in run_import("id int", "export")
