@@ -1,5 +1,8 @@
 # F915: TLS handshakes on the HTTP listener starved /ready
 
+- State: partly fixed
+- Test: `tests/unit/server/handshake_queue_test.cpp::expected_failure_signs_most_checks_during_an_overload_from_their_source`
+
 Found by a model-run test. Under more handshakes than one thread can sign, 83 to 92% of the checks exceeded 1 s.
 
 **Cause.** The listener signed on the control loop, in order of arrival, also for clients that had given up.
@@ -10,7 +13,8 @@ storm of logins delay health checks. The pool serves the address with the fewest
 **The first fix was incomplete.** It had no order among addresses, so a check had the same chance as any other handshake. At 900 handshakes/s with an RSA-4096 key, two
 threads were saturated and signed 59% of them, and 42 to 75% of the checks failed.
 
-**Limits.** A check from the address of the overload still has only that chance: before its signature, nothing distinguishes it. The SQL listener has no order among addresses,
+**Still open.** A check from the address of the overload still has only that chance: before its signature, nothing distinguishes it. An ECDSA key or more `--io-threads` raise the rate that is an overload.
+The SQL listener has no order among addresses,
 because direct clients would then starve all those behind a proxy. Round-robin among addresses was rejected: with one handshake for each address, it is the order of arrival.
 
 **Cost.** With TLS, `--io-threads` more idle threads. Each handshake scans the waiting addresses, at most 1,024.

@@ -9,7 +9,6 @@ An overlay also counts its list of rows, and a flush that takes no row no longer
 
 **Rejected.** Comparing the rows at each `SAVEPOINT`: with an outer savepoint, a loop of `SAVEPOINT` and `RELEASE` would take quadratic time.
 
-**Cost.** One more allocation for each pending row. Once savepoints keep an eighth of the budget, each further small change uploads a block (P704, found by a model-run test):
-1,850 rows of 10 kB at `--query-memory=128MiB` stored 129 MiB in 561 objects, instead of 9 MiB in 27. A higher limit for kept rows would let one session push all others into partition locks.
+**Cost.** One more allocation for each pending row. Once savepoints keep an eighth of the budget, each further small change uploads a block; see [P704](bug-P704-savepoints-cause-uploads.md).
 
 **Test.** `tests/cluster/test_transaction_memory.py::test_row_versions_of_savepoints_count_and_then_escalate`

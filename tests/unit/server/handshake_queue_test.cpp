@@ -1,6 +1,7 @@
 #include "server/handshake_queue.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -58,6 +59,36 @@ TEST(HandshakeQueue, serves_the_newest_and_evicts_the_oldest_of_equal_sources) {
     std::ignore = queue.add_step(step, kBeforeSignature, std::string(1, step));
   EXPECT_EQ(queue.add_step('c', kBeforeSignature, "c").evicted_step, 'b');
   EXPECT_EQ(take_all_steps(queue), "cad");
+}
+
+/// Returns how many of 100 checks get a signature within their timeout, while three other
+/// handshakes arrive for each signature. Each check arrives among those, in a rotating position.
+int count_signed_checks(const std::string& overload_source) {
+  constexpr int kTimeout = 30;
+  constexpr int kNoCheck = -1;
+  HandshakeQueue<int> queue(1024);
+  int signed_count = 0;
+  for (int check_index = 0; check_index < 100; ++check_index) {
+    for (int tick = 0; tick < kTimeout; ++tick) {
+      for (int arrival_index = 0; arrival_index < 3; ++arrival_index) {
+        std::ignore = queue.add_step(kNoCheck, kBeforeSignature, overload_source);
+        if (tick == 0 && arrival_index == check_index % 3)
+          std::ignore = queue.add_step(check_index, kBeforeSignature, "balancer");
+      }
+      if (queue.take_next_step() == check_index) ++signed_count;
+    }
+  }
+  return signed_count;
+}
+
+TEST(HandshakeQueue, signs_each_check_during_an_overload_from_another_source) {
+  EXPECT_EQ(count_signed_checks("overload"), 100);
+}
+
+/// F915.
+TEST(HandshakeQueue, expected_failure_signs_most_checks_during_an_overload_from_their_source) {
+  const int signed_count = count_signed_checks("balancer");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(signed_count, 50), "signed_count");
 }
 
 /// A tick is the time of one signature. Each client repeats its attempt after a timeout.
