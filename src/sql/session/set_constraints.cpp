@@ -53,6 +53,22 @@ Task<Status> set_mode(const StatementContext& context, const TableName& name, bo
   co_return make_error(ErrorCode::kUndefinedObject, "constraint \"{}\" does not exist", name.name);
 }
 
+/// Whether `action` shows that its statement has added `key`, which `table` has afterwards.
+bool proves_key_is_new(const ddl::AlterAction& action, const TableDefinition& table,
+                       const ForeignKeyDefinition& key) {
+  const auto has_column = [&](std::string_view name) {
+    return std::ranges::any_of(key.columns,
+                               [&](ColumnId id) { return table.get_column(id).name == name; });
+  };
+  if (const auto* drop = std::get_if<ddl::DropConstraint>(&action)) return drop->name == key.name;
+  if (const auto* drop = std::get_if<ddl::DropColumn>(&action)) return has_column(drop->name);
+  if (const auto* addition = std::get_if<ddl::AddColumn>(&action))
+    return !addition->if_not_exists && has_column(addition->column.name);
+  const auto* constraint = std::get_if<ddl::Constraint>(&action);
+  return constraint != nullptr && constraint->kind == ddl::Constraint::Kind::kForeignKey &&
+         constraint->name == key.name;
+}
+
 }  // namespace
 
 Task<Status> execute_set_constraints(SessionState& session,
@@ -83,9 +99,12 @@ void update_constraint_modes(const StatementContext& context, const ddl::Stateme
   const auto* alteration = std::get_if<ddl::AlterTable>(&statement);
   if (const TableEntry* table = alteration ? find_table(context, alteration->name) : nullptr) {
     for (const ddl::AlterAction& action : alteration->actions) {
-      // The same statement can add another key of that name.
-      if (const auto* drop = std::get_if<ddl::DropConstraint>(&action))
-        named_modes.erase({table->id, drop->name});
+      if (const auto version = context.transaction->get_write_set().find_version(table->id)) {
+        for (const ForeignKeyDefinition& key : version->definition->foreign_keys) {
+          if (proves_key_is_new(action, *version->definition, key))
+            named_modes.erase({table->id, key.name});
+        }
+      }
       if (const auto* rename = std::get_if<ddl::RenameConstraint>(&action)) {
         if (const auto mode = named_modes.extract({table->id, rename->name}))
           named_modes[{table->id, rename->new_name}] = mode.mapped();
