@@ -18,4 +18,4 @@ The commit's operations tell the two kinds apart. The target of such a transfer 
 record of which partition it was, and rewriting the whole table would rewrite an archive for its staging table.
 For both, the upgrade step is `VACUUM FULL` and a purge of the receiver.
 
-**Cost.** A purge can end the former versions of a staging table that release 3 has since emptied.
+**Cost.** The first version caused [P902](bug-P902-emptied-staging-table-of-release-3.md). [P903](bug-P903-indirect-receivers-of-release-3.md) has the remaining forms.

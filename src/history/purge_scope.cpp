@@ -295,6 +295,10 @@ class ScopeSearch {
           lineage.add_transfer(transfer, lsn);
       }
       if (has_row_transfers(commit)) return true;
+      for (const proto::RowTransfer& removal : infer_row_removals(commit.description())) {
+        if (connected_tables.contains(TableId{removal.target().table_id()}))
+          lineage.add_transfer(removal, lsn);
+      }
       for (const proto::ContentTransfer& transfer : commit.description().transfers()) {
         const TableId source{transfer.source_table_id()};
         const TableId target{transfer.target_table_id()};

@@ -12,7 +12,37 @@ ReceivedRows::Location decode_location(const proto::PartitionLocation& message) 
   return {TableId{message.table_id()}, message.partition_name()};
 }
 
+std::set<TableId> list_tables_where(const proto::CommitDescription& description,
+                                    bool (*matches)(const proto::HistoryOperation&)) {
+  std::set<TableId> tables;
+  for (const proto::TransactionDescription& transaction : description.transactions()) {
+    for (const proto::HistoryOperation& operation : transaction.operations()) {
+      if (matches(operation)) tables.insert(TableId{operation.table_id()});
+    }
+  }
+  return tables;
+}
+
+bool has_partition(const proto::HistoryOperation& operation) {
+  return !operation.partition_name().empty();
+}
+
+bool leaves_no_row(const proto::HistoryOperation& operation) {
+  return !has_partition(operation) && operation.rows_after() == 0;
+}
+
 }  // namespace
+
+std::vector<proto::RowTransfer> infer_row_removals(const proto::CommitDescription& description) {
+  std::set<TableId> tables = list_tables_where(description, leaves_no_row);
+  for (const proto::ContentTransfer& transfer : description.transfers()) {
+    if (!transfer.has_source_lsn()) tables.insert(TableId{transfer.source_table_id()});
+  }
+  std::vector<proto::RowTransfer> removals;
+  for (const TableId table : tables)
+    removals.emplace_back().mutable_target()->set_table_id(table.value);
+  return removals;
+}
 
 ReceivedRows::ReceivedRows(const HistoryState& state) : state_(state) {
   for (const proto::RowHolder& holder : state.index->row_holders()) {
@@ -41,20 +71,15 @@ void ReceivedRows::add_commit(const proto::HistoryCommit& commit) {
 }
 
 void ReceivedRows::add_table_transfers(const proto::CommitDescription& description) {
-  std::set<TableId> partitioned_tables;
-  for (const proto::TransactionDescription& transaction : description.transactions()) {
-    for (const proto::HistoryOperation& operation : transaction.operations()) {
-      if (!operation.partition_name().empty())
-        partitioned_tables.insert(TableId{operation.table_id()});
-    }
-  }
+  for (const proto::RowTransfer& removal : infer_row_removals(description)) add_transfer(removal);
+  const std::set<TableId> partitioned_tables = list_tables_where(description, has_partition);
+  const std::set<TableId> empty_tables = list_tables_where(description, leaves_no_row);
   for (const proto::ContentTransfer& transfer : description.transfers()) {
     const TableId source{transfer.source_table_id()};
     const TableId target{transfer.target_table_id()};
     if (transfer.has_source_lsn() || !partitioned_tables.contains(source) ||
-        partitioned_tables.contains(target))
+        partitioned_tables.contains(target) || empty_tables.contains(target))
       continue;
-    // No record tells whether the target has lost its earlier content.
     Content& content = contents_[{target, ""}];
     content.sources.insert(source);
     content.is_rewritten = false;
