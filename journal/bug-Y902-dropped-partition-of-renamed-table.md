@@ -9,4 +9,4 @@
 
 **Fix.** It also searches for each name that the ledger has recorded for the parent.
 
-**Cost.** One query for each name. A drop under a name that the parent had only between two renames, without an import, is not found.
+**Cost.** None. The fix of [P904](bug-P904-partition-dropped-under-temporary-name.md) has replaced this search.

@@ -243,7 +243,7 @@ Status ImportLedger::check_uncertain_entries(SqlClient& client) const {
 Status ImportLedger::check_former_partition(SqlClient& client,
                                             const std::set<std::string>& urls) const {
   if (!has_identity_columns_) return {};
-  ASSIGN_OR_RETURN(const auto removal, PartitionRemoval::fetch(client, target_, quoted_name_));
+  ASSIGN_OR_RETURN(const auto removal, PartitionRemoval::fetch(client, target_));
   if (!removal) return {};
   const std::string identity = quote_literal(target_.identity + ' ' + removal->lsn);
   const std::string condition =

@@ -77,27 +77,16 @@ Result<RowHistory> RowHistory::fetch(SqlClient& client, const ImportTarget& targ
 }
 
 Result<std::optional<PartitionRemoval>> PartitionRemoval::fetch(SqlClient& client,
-                                                                const ImportTarget& target,
-                                                                const std::string& ledger_name) {
+                                                                const ImportTarget& target) {
   if (!target.is_partition()) return std::nullopt;
-  const std::string name_query = fmt::format(
-      "SELECT table_name FROM {} WHERE table_oid = {} AND table_name IS NOT NULL UNION SELECT "
-      "$1::text",
-      ledger_name, target.stored_oid);
-  ASSIGN_OR_RETURN(const auto parent_names, client.fetch_rows(name_query, {target.stored_name}));
   // In the history of release 3, a partition that one transaction replaces only loses its rows.
   const char* sql =
-      "SELECT lsn, committed_at FROM fenceline.history WHERE schema_name = $1 AND table_name = $2 "
-      "AND partition_name = $3 AND (operation ~ '^DROP PARTITION' OR rows_before > 0 AND "
+      "SELECT lsn, committed_at FROM fenceline.history WHERE schema_name = $1 AND "
+      "partition_name = $2 AND (operation ~ '^DROP PARTITION' OR rows_before > 0 AND "
       "rows_after = 0 AND operation !~ 'DELETE|TRUNCATE|UPDATE|MERGE') ORDER BY lsn DESC LIMIT 1";
-  std::optional<PartitionRemoval> removal;
-  for (const std::vector<std::string>& name : parent_names) {
-    ASSIGN_OR_RETURN(const auto rows,
-                     client.fetch_rows(sql, {target.schema, name.at(0), target.name}));
-    if (!rows.empty() && (!removal || std::stoull(rows[0].at(0)) > std::stoull(removal->lsn)))
-      removal = {rows[0].at(0), rows[0].at(1)};
-  }
-  return removal;
+  ASSIGN_OR_RETURN(const auto rows, client.fetch_rows(sql, {target.schema, target.name}));
+  if (rows.empty()) return std::nullopt;
+  return PartitionRemoval{rows[0].at(0), rows[0].at(1)};
 }
 
 Result<bool> has_history_since(SqlClient& client, const ImportTarget& target,

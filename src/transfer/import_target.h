@@ -48,11 +48,10 @@ struct RowHistory {
 /// The last commit in `fenceline.history` that removed a partition with the name of a target. The
 /// next partition of that name has the same OID and identity.
 struct PartitionRemoval {
-  /// Returns nothing if there is none, or if `target` is no partition. `ledger_name` is quoted.
-  /// Its entries give the former names of the parent.
+  /// Returns nothing if there is none, or if `target` is no partition. Every table of the schema
+  /// counts, because the parent can have had any name.
   static Result<std::optional<PartitionRemoval>> fetch(SqlClient& client,
-                                                       const ImportTarget& target,
-                                                       const std::string& ledger_name);
+                                                       const ImportTarget& target);
 
   std::string lsn;
   /// The text of a timestamptz.

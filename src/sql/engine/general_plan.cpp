@@ -276,6 +276,7 @@ Task<Result<DuckDbRequest>> GeneralPlan::create_request(const StatementContext& 
         HistoryFilter filter;
         if (relations_.sources.size() == 1) {
           filter = {find_required_string(statement_, parameters, "table_name"),
+                    find_required_string(statement_, parameters, "partition_name"),
                     statement_.required_bounds, parameters};
         }
         CO_ASSIGN_OR_RETURN(

@@ -423,3 +423,23 @@ def test_refuses_the_entries_of_a_dropped_partition_after_a_rename(database, sou
     database.execute(f"{RECREATION}; INSERT INTO target VALUES (3, 3)")
     database.execute("ALTER TABLE target RENAME TO source")
     assert "former partition" in source.run_import(key="month=2", table="target_2", exit_status=1)
+
+
+@pytest.mark.usefixtures("partition_tables")
+def test_refuses_the_entries_of_a_partition_dropped_under_a_temporary_name(database, source):
+    source.run_import(key="month=2", table="target_2")
+    database.execute("ALTER TABLE target RENAME TO source")
+    database.execute("DROP TABLE target_2; CREATE TABLE target_2 PARTITION OF source DEFAULT")
+    database.execute(f"ALTER TABLE source RENAME TO target; {NEW_ROW}")
+    database.execute("CREATE TABLE source (id int)")
+    assert "former partition" in source.run_import(key="month=2", table="target_2", exit_status=1)
+
+
+@pytest.mark.usefixtures("partition_tables")
+def test_one_statement_confirms_that_the_dropped_partition_was_of_another_table(database, source):
+    source.run_import(key="month=2", table="target_2")
+    database.execute("CREATE TABLE source (month int) PARTITION BY LIST (month)")
+    database.execute("ALTER TABLE source ADD PARTITION target_2 DEFAULT")
+    database.execute("ALTER TABLE source DROP PARTITION target_2")
+    run_printed_statement(source, key="month=2", table="target_2")
+    assert "imported 0 rows" in source.run_import(key="month=2", table="target_2")

@@ -221,6 +221,32 @@ def test_replacement_of_equally_many_rows_doubles_no_file_without_the_history(
     assert process.returncode == int(batch_number == 1), output
 
 
+@pytest.mark.parametrize("has_earlier_rows", [False, True])
+@pytest.mark.parametrize("loaded_file_count", [0, 1])
+def test_refuses_rows_that_arrive_during_the_initial_transaction(
+    cluster, database, source, loader_dsn, loaded_file_count, has_earlier_rows
+):
+    """The rows go to a partition that the open transaction has not locked yet."""
+    source.run_import(key="month=1", table="source")
+    copy_messages = []
+    insertion = "INSERT INTO target SELECT * FROM source WHERE month = 2"
+
+    def move_before_copy(data):
+        if has_earlier_rows and b"BEGIN ISOLATION" in data:
+            database.execute("INSERT INTO target VALUES (3, 0), (3, 0)")
+        if b"FROM STDIN" in data:
+            copy_messages.append(data)
+            if len(copy_messages) == loaded_file_count + 1:
+                # With earlier rows, this keeps the row count.
+                database.execute(f"DELETE FROM target WHERE month = 3; {insertion}")
+        return data
+
+    with start_rewriting_proxy(cluster.dsns["candidate-1"], move_before_copy) as dsn:
+        dsn = make_conninfo(dsn, user=conninfo_to_dict(loader_dsn)["user"], password="loader")
+        assert "another table" in source.run_import(dsn=dsn, exit_status=1)
+    assert source.read_rows() == [(2, 2)] * 2
+
+
 @pytest.mark.parametrize("shared_keys", [[""], ["month=2"], ["month=1", "month=3"]])
 def test_loads_shared_and_new_files_without_a_retained_history(start_cluster, shared_keys):
     cluster = start_cluster("--history-retention=0", replicas=0)

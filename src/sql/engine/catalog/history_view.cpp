@@ -46,14 +46,19 @@ Task<Status> add_table_if_readable(const StatementContext& context, const TableE
   co_return Status();
 }
 
+bool has_required_names(const proto::HistoryOperation& operation, const HistoryFilter& filter) {
+  return (!filter.table_name || operation.table_name() == *filter.table_name) &&
+         (!filter.partition_name || operation.partition_name() == *filter.partition_name);
+}
+
 /// The filter applies to the names of each commit's time.
 Task<Result<std::set<TableId>>> find_named_tables(const StatementContext& context, CommitScan scan,
-                                                  std::string_view name) {
+                                                  const HistoryFilter& filter) {
   std::set<TableId> tables;
   scan.visit_commit = [&](const proto::HistoryCommit& commit) {
     for (const auto& transaction : commit.description().transactions()) {
       for (const proto::HistoryOperation& operation : transaction.operations()) {
-        if (operation.table_name() == name) tables.insert(TableId{operation.table_id()});
+        if (has_required_names(operation, filter)) tables.insert(TableId{operation.table_id()});
       }
     }
     return context.check_interrupts().has_value();
@@ -67,9 +72,8 @@ Task<Result<std::set<TableId>>> list_readable_tables(const StatementContext& con
                                                      const HistoryFilter& filter,
                                                      const CommitScan& scan) {
   std::vector<const TableEntry*> entries = context.get_newest_snapshot().list_tables();
-  if (filter.table_name) {
-    CO_ASSIGN_OR_RETURN(const auto named_tables,
-                        co_await find_named_tables(context, scan, *filter.table_name));
+  if (filter.table_name || filter.partition_name) {
+    CO_ASSIGN_OR_RETURN(const auto named_tables, co_await find_named_tables(context, scan, filter));
     std::erase_if(entries,
                   [&](const TableEntry* entry) { return !named_tables.contains(entry->id); });
   }
@@ -101,8 +105,7 @@ Task<Result<RowBatch>> load_history_rows(const SystemView& view, const Statement
   if (context.history == nullptr) co_return std::move(rows).take_rows();
   std::set<TableId> readable_tables;
   const auto is_selected = [&](const proto::HistoryOperation& operation) {
-    return (!filter.table_name || operation.table_name() == *filter.table_name) &&
-           !is_system_schema(operation.schema()) &&
+    return has_required_names(operation, filter) && !is_system_schema(operation.schema()) &&
            (context.authorization->is_superuser ||
             readable_tables.contains(TableId{operation.table_id()}));
   };

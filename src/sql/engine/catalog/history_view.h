@@ -10,6 +10,7 @@ SystemView declare_history_view();
 /// Conditions that every row of the result must satisfy. The statement still checks them.
 struct HistoryFilter {
   std::optional<std::string> table_name;
+  std::optional<std::string> partition_name;
   std::span<const RequiredBound> bounds;
   std::span<const Value> parameters;
 };
