@@ -507,6 +507,10 @@ def test_read_with_one_value_for_all_rows_is_answered(connections, statement):
         "NOTHING RETURNING id, nextval('n')",
         "NOTHING RETURNING id, CASE id WHEN 41 THEN nextval('n') END, currval('n')",
         "UPDATE SET number = nextval('n')",
+        "UPDATE SET number = nextval('n'), label = (SELECT sum(g) FROM ids WHERE g = excluded.id)",
+        """UPDATE SET label = nextval('n') + excluded.number,
+        number = (SELECT sum(i.id) FROM invoices i WHERE i.id = excluded.id + 2)
+        WHERE invoices.id % 4 = 0 RETURNING *""",
         "UPDATE SET number = nextval('n') + excluded.number WHERE invoices.id % 4 = 0 RETURNING *",
         "UPDATE SET number = CASE invoices.id WHEN 40 THEN nextval('n') END RETURNING currval('n')",
         "UPDATE SET id = -nextval('n') RETURNING id, nextval('invoices_id_seq')",

@@ -55,6 +55,9 @@ def run_script(system, script):
 
 
 DIFFERENT_SCRIPTS = {
+    "P906": """CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, number bigint);
+        INSERT INTO t VALUES (2); INSERT INTO t VALUES (1), (2) ON CONFLICT (id)
+        DO UPDATE SET number = (SELECT nextval('s') + excluded.id); SELECT currval('s')""",
     "Z803": """CREATE SEQUENCE s; CREATE TABLE t (number bigint);
         INSERT INTO t VALUES ((SELECT nextval('s'))), ((SELECT nextval('s')))
         RETURNING currval('s')""",

@@ -283,6 +283,31 @@ class ChangePrinter {
                                                           print_is_new(), print_number_in_key()));
   }
 
+  /// Replaces each proposed row that has a conflict by the result of the DO UPDATE `action`.
+  void apply_conflict_update(const BoundAction& action) {
+    const auto print_column = [&](std::size_t index) {
+      const Bound value = action.new_row[index];
+      return make_sql(new_row_[index].type, "CASE WHEN {} THEN {} ELSE {} END", print_is_new(),
+                      new_row_[index].sql,
+                      convert(print_expression(value, printer_), value->type).sql);
+    };
+    // The join that implements a subquery reorders the rows, so it precedes their sort.
+    const bool needs_order = std::ranges::any_of(action.new_row, writes_sequence);
+    const auto precedes_sort = [&](Bound value) {
+      return needs_order && value->flags.has_subquery && !value->flags.is_volatile;
+    };
+    Row early_columns;
+    for (const auto& [index, value] : std::views::enumerate(action.new_row)) {
+      if (precedes_sort(value)) early_columns.push_back(print_column(index));
+    }
+    live_rows_.push_back(&early_columns);
+    if (needs_order) restore_proposed_order();
+    live_rows_.pop_back();
+    auto early_column = early_columns.begin();
+    for (const auto& [index, value] : std::views::enumerate(action.new_row))
+      new_row_[index] = precedes_sort(value) ? *early_column++ : print_column(index);
+  }
+
   void resolve_conflicts(const BoundAction& action) {
     std::string number = join_proposed_rows();
     if (!action.kind) {
@@ -304,11 +329,7 @@ class ChangePrinter {
       source_sql_ += fmt::format(" {} {}", action.condition != nullptr ? "QUALIFY" : "WHERE",
                                  make_first_change_check(number));
     }
-    if (std::ranges::any_of(action.new_row, writes_sequence)) restore_proposed_order();
-    for (const auto& [column, updated] : std::views::zip(new_row_, print_new_row(action))) {
-      column = make_sql(column.type, "CASE WHEN {} THEN {} ELSE {} END", print_is_new(), column.sql,
-                        updated.sql);
-    }
+    apply_conflict_update(action);
     compute_generated_columns();
     if (changes_key) check_inserted_keys();
   }
