@@ -10,7 +10,8 @@ the expiry, the staging table loaded `payments`, whose history the purge of `lin
 
 **Cause.** No commit of release 3 removed a source from a receiver.
 
-**Fix.** `infer_row_removals` derives those removals: the table has no row after the commit, or is the source of a transfer.
-Both `ReceivedRows` and the lineage of a purge apply them.
+**Fix.** `infer_row_removals` derives those removals: the table has no row after the commit, was truncated or restored, or
+is the source of a transfer. Both `ReceivedRows` and the lineage of a purge apply them.
 
-**Cost.** None.
+**Cost.** The order within a commit is unknown. So a table gets no source from one that also truncates it, or gives it a
+second source. Those transfers belong to [P903](bug-P903-indirect-receivers-of-release-3.md).

@@ -2,7 +2,7 @@
 
 - State: open
 - Test: `tests/unit/history/received_rows_test.cpp` (`expected_failure_follows_a_detach_whose_commit_drops_the_parent`)
-- Known issue: Once a transfer by release 3 has expired, a purge can miss its receiver if that transaction dropped the parent, or if the rows passed through another table with partitions. Run `VACUUM FULL` and a purge on each table that received a partition before the upgrade.
+- Known issue: Once a transfer by release 3 has expired, a purge can miss its receiver if that transaction dropped the parent, truncated the receiver or exchanged it twice, or if the rows passed through another table with partitions. Run `VACUUM FULL` and a purge on each table that received a partition before the upgrade.
 
 **Found by** a model-run test of the fix of [P304](bug-P304-receivers-of-release-3.md).
 

@@ -27,14 +27,17 @@ bool has_partition(const proto::HistoryOperation& operation) {
   return !operation.partition_name().empty();
 }
 
-bool leaves_no_row(const proto::HistoryOperation& operation) {
-  return !has_partition(operation) && operation.rows_after() == 0;
+bool removes_all_rows(const proto::HistoryOperation& operation) {
+  const std::string& commands = operation.operation();
+  return !has_partition(operation) &&
+         (operation.rows_after() == 0 || commands.contains("TRUNCATE") ||
+          commands.contains("RESTORE"));
 }
 
 }  // namespace
 
 std::vector<proto::RowTransfer> infer_row_removals(const proto::CommitDescription& description) {
-  std::set<TableId> tables = list_tables_where(description, leaves_no_row);
+  std::set<TableId> tables = list_tables_where(description, removes_all_rows);
   for (const proto::ContentTransfer& transfer : description.transfers()) {
     if (!transfer.has_source_lsn()) tables.insert(TableId{transfer.source_table_id()});
   }
@@ -73,12 +76,17 @@ void ReceivedRows::add_commit(const proto::HistoryCommit& commit) {
 void ReceivedRows::add_table_transfers(const proto::CommitDescription& description) {
   for (const proto::RowTransfer& removal : infer_row_removals(description)) add_transfer(removal);
   const std::set<TableId> partitioned_tables = list_tables_where(description, has_partition);
-  const std::set<TableId> empty_tables = list_tables_where(description, leaves_no_row);
+  const std::set<TableId> replaced_tables = list_tables_where(description, removes_all_rows);
   for (const proto::ContentTransfer& transfer : description.transfers()) {
     const TableId source{transfer.source_table_id()};
     const TableId target{transfer.target_table_id()};
+    const auto has_other_source = [&](const proto::ContentTransfer& other) {
+      return other.target_table_id() == target.value && other.source_table_id() != source.value;
+    };
+    // The order within a commit is unknown, and a wrong source would end an unrelated history.
     if (transfer.has_source_lsn() || !partitioned_tables.contains(source) ||
-        partitioned_tables.contains(target) || empty_tables.contains(target))
+        partitioned_tables.contains(target) || replaced_tables.contains(target) ||
+        std::ranges::any_of(description.transfers(), has_other_source))
       continue;
     Content& content = contents_[{target, ""}];
     content.sources.insert(source);

@@ -13,7 +13,7 @@
 namespace fenceline {
 
 /// For a commit of release 3, which has no `row_transfers`. Returns one without a source for each
-/// table without partitions that has been emptied, or has passed its content on.
+/// table without partitions that has been emptied or restored, or has passed its content on.
 std::vector<proto::RowTransfer> infer_row_removals(const proto::CommitDescription& description);
 
 /// Which partitions have the content of which other tables, after exchanges and restores. Unlike

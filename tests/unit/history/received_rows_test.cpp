@@ -14,6 +14,7 @@ struct Operation {
   TableId table;
   std::string partition_name;
   std::uint64_t rows_after = 0;
+  std::string commands{};
 };
 
 class ReceivedRowsOfRelease3 : public testing::Test {
@@ -24,11 +25,12 @@ class ReceivedRowsOfRelease3 : public testing::Test {
     proto::HistoryCommit commit;
     proto::CommitDescription& description = *commit.mutable_description();
     proto::TransactionDescription& transaction = *description.add_transactions();
-    for (const auto& [table, partition_name, rows_after] : operations) {
+    for (const auto& [table, partition_name, rows_after, commands] : operations) {
       proto::HistoryOperation& operation = *transaction.add_operations();
       operation.set_table_id(table.value);
       operation.set_partition_name(partition_name);
       operation.set_rows_after(rows_after);
+      operation.set_operation(commands);
     }
     for (const auto& [source, target] : transfers) {
       proto::ContentTransfer& transfer = *description.add_transfers();
@@ -68,6 +70,21 @@ TEST_F(ReceivedRowsOfRelease3, replaces_the_source_at_the_next_exchange) {
   exchange_partition(kPayments);
   EXPECT_FALSE(has_receiver(kLines));
   EXPECT_TRUE(has_receiver(kPayments));
+}
+
+TEST_F(ReceivedRowsOfRelease3, omits_a_receiver_whose_rows_are_replaced) {
+  for (const char* commands : {"COPY, TRUNCATE TABLE", "RESTORE TABLE"}) {
+    exchange_partition(kLines);
+    add_commit({{kStaging, "", 5, commands}});
+    EXPECT_FALSE(has_receiver(kLines)) << commands;
+  }
+}
+
+TEST_F(ReceivedRowsOfRelease3, takes_no_source_from_a_commit_with_two_exchanges) {
+  add_commit(
+      {{kLines, "p1", 1}, {kPayments, "p1", 1}, {kStaging, "", 1}},
+      {{kLines, kStaging}, {kStaging, kLines}, {kPayments, kStaging}, {kStaging, kPayments}});
+  EXPECT_FALSE(has_receiver(kLines));
 }
 
 /// P903.
