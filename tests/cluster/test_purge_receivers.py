@@ -320,3 +320,16 @@ def test_purge_ends_the_versions_of_a_receiver_whose_transfer_was_lost(start_clu
         purge_after_damage(writer, "customers")
     wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
     assert not find_stored_secrets(Backup(cluster, "database"))
+
+
+def test_purge_rewrites_a_clone_with_partitions_after_its_restore_has_expired(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        writer.execute(LOAD)
+        lsn = commit_script(writer, DELETE)
+        writer.execute(f"RESTORE TABLE customers FOR SYSTEM_VERSION AS OF {lsn} INTO clone")
+        writer.execute("VACUUM FULL customers")
+    expire_history(cluster)
+    with cluster.connect() as writer:
+        erase_customers(cluster, writer)
+        assert writer.execute("SELECT count(*) FROM clone").fetchone() == (3000,)
