@@ -10,8 +10,8 @@ purge succeeded, and the value stayed at the new location.
 
 **Cause.** The purge looked for stale partitions again only if one had been absent ([Y706](bug-Y706-purge-fails-for-absent-partition.md)).
 
-**Fix.** Every plan of a purge looks for them, and the purge commits only a plan without any. A partition that only the history
-names is visited once, since it can be empty or absent. One that has a purged table among its
-[source tables](bug-Z103-deleted-value-in-moved-partition.md) counts every time.
+**Fix.** It looks again if any named partition had, at its rewrite, another content than before the plan.
 
-**Cost.** One more plan for each round in which received files have moved.
+**Failed attempt.** Committing only a plan without stale partitions caused [P801](bug-P801-purge-follows-every-new-transfer.md).
+
+**Cost.** One more plan for each round in which a receiver has changed.

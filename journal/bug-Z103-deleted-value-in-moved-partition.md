@@ -12,7 +12,7 @@ expired, the purge of the first table succeeds, and the files of the moved parti
 
 **Fix.** The partition's record carries that fact, so it moves with the files, and lasts as long as they do. A content is
 *append-only* until a row is removed from it. An exchange or a restore adds the table that it takes a content from to the
-content's *source tables*, unless a partition receives an append-only content of a table that has dropped no column. A rewrite starts without any. A purge reads the
+content's *source tables*, unless a partition receives an append-only content without a dropped column. A rewrite starts without any. A purge reads the
 readable versions of the connected tables anyway. It rewrites each current partition with a purged table among its
 sources, and ends the former versions of each table that has had one. This also fixes [Y702](bug-Y702-receiver-without-history.md).
 

@@ -15,15 +15,6 @@ std::unexpected<Error> make_cancellation_error() {
   return make_error(ErrorCode::kQueryCanceled, "the purge was canceled");
 }
 
-/// Leaves in `report` the stale partitions at which `request` stops.
-void filter_stale_partitions(const PurgeRequest& request, PurgeReport& report) {
-  std::erase_if(report.stale_partitions, [&](const StalePartition& partition) {
-    return !request.stops_at_stale_partitions ||
-           (!partition.has_source_table &&
-            request.visited_partitions.contains({partition.table, partition.name}));
-  });
-}
-
 }  // namespace
 
 Task<> HistoryKeeper::run_round() {
@@ -132,7 +123,7 @@ Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request
   const HistoryReader reader(make_store_loader(reader_), catalog_);
   const bool has_transfers = options_.retention != Duration();
   CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await plan_purge(reader, request.names, has_transfers));
-  filter_stale_partitions(request, plan.report);
+  if (!request.stops_at_stale_partitions) plan.report.stale_partitions.clear();
   if (plan.merged_tables.empty() || !plan.report.stale_partitions.empty()) co_return plan;
   std::set<TableId> cleared_tables;
   for (const TableEntry& entry : plan.merged_tables) {
@@ -143,7 +134,7 @@ Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request
   const HistoryReader later_reader(make_store_loader(reader_), catalog_);
   CO_ASSIGN_OR_RETURN(
       plan, co_await plan_purge(later_reader, request.names, has_transfers, cleared_tables));
-  filter_stale_partitions(request, plan.report);
+  plan.report.stale_partitions.clear();
   co_return plan;
 }
 

@@ -3,7 +3,6 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,18 +34,12 @@ class PurgeCancellation {
 /// The operation that the history records for the rewrite of a partition.
 inline constexpr std::string_view kRewriteCommand = "VACUUM FULL";
 
-/// A partition of another table that can hold removed values of a purged one.
+/// A partition of another table that can hold removed values of a purged one. It can be absent.
 struct StalePartition {
   TableId table;
   QualifiedName table_name;
   std::string name;
-  /// Its `PartitionContent::source_tables` has a purged table. Otherwise only
-  /// `ReceivedRows::list_stale_partitions` has named it, so it can be empty or absent.
-  bool has_source_table = false;
 };
-
-/// Each element is a table and the name of its partition.
-using PartitionSet = std::set<std::pair<TableId, std::string>>;
 
 struct PurgeRequest {
   /// The candidates, in the order of search_path.
@@ -56,9 +49,6 @@ struct PurgeRequest {
   std::function<std::string(const QualifiedName&)> describe_purge;
   std::shared_ptr<PurgeCancellation> cancellation = std::make_shared<PurgeCancellation>();
   bool stops_at_stale_partitions = false;
-  /// The stale partitions of the statement's earlier requests. One of them is stale again only with
-  /// `StalePartition::has_source_table`.
-  PartitionSet visited_partitions;
 };
 
 struct PurgeReport {

@@ -67,8 +67,7 @@ class ScopeSearch {
     };
     CO_RETURN_IF_ERROR(co_await reader_.scan_commits(scan));
     CO_RETURN_IF_ERROR(co_await add_former_parents());
-    CO_ASSIGN_OR_RETURN(NameUses uses, select_name());
-    uses.named_tables.insert(included_parents_.begin(), included_parents_.end());
+    CO_ASSIGN_OR_RETURN(const NameUses uses, select_name());
     PurgeScope scope{uses.name, uses.named_tables, std::move(parent_names_)};
     for (const TableId id : uses.renamed_tables)
       scope.renamed_tables.push_back(snapshot_.find_table(id)->name);
@@ -79,6 +78,9 @@ class ScopeSearch {
       if (const TableEntry* entry = snapshot_.find_table(id))
         scope.stale_partitions.push_back({id, entry->name, partition_name});
     }
+    // No VACUUM FULL of these has preceded the purge, so they can have stale partitions.
+    scope.named_tables.insert(included_parents_.begin(), included_parents_.end());
+    holders.insert(included_parents_.begin(), included_parents_.end());
     CO_ASSIGN_OR_RETURN(const auto end_lsns, co_await find_holders(holders));
     for (const auto& [id, end_lsn] : end_lsns) {
       holders.insert(id);

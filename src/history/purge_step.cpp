@@ -276,7 +276,7 @@ class PurgePlanner {
   /// Purges each table with a readable version that can hold removed values of the named ones,
   /// however long ago it has received them, and names its partitions that still can.
   void add_stale_tables() {
-    PartitionSet current_partitions;
+    std::set<std::pair<TableId, std::string>> current_partitions;
     for (auto& [id, table] : tables_) {
       if (scope_.source_tables.contains(id)) continue;
       const std::set<std::string>& names = table.current_sources.get_stale_partitions();
@@ -288,7 +288,7 @@ class PurgePlanner {
       return current_partitions.contains({partition.table, partition.name});
     });
     for (const auto& [id, name] : current_partitions)
-      scope_.stale_partitions.push_back({id, snapshot_.find_table(id)->name, name, true});
+      scope_.stale_partitions.push_back({id, snapshot_.find_table(id)->name, name});
   }
 
   /// Connects each table with the sources of its partitions, for the later purges.

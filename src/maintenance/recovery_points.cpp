@@ -179,7 +179,13 @@ class RecoverySearch {
     if (incarnation == IncarnationId() && !objects_.identity.message && objects_.lease.message)
       incarnation = IncarnationId{objects_.lease.message->incarnation()};
     if (incarnation == IncarnationId()) {
-      CO_ASSIGN_OR_RETURN(incarnation, co_await read_incarnation(reader_));
+      Result<IncarnationId> stored = co_await read_incarnation(reader_);
+      if (!stored && is_object_damage(stored.error())) {
+        stored.error().message +=
+            "; `checkpoint` and `lease` do not identify a database either, so put back one of "
+            "these three objects, or correct --store";
+      }
+      CO_ASSIGN_OR_RETURN(incarnation, std::move(stored));
     }
     const Result<AuditedLog> log = co_await read_complete_log(incarnation);
     if (!log && !is_object_damage(log.error()) &&

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "catalog/index_progress.h"
@@ -29,11 +30,24 @@ bool has_constraint_without_index(const TableDefinition& table, std::string_view
          std::ranges::contains(table.columns, name, &ColumnDefinition::not_null_name);
 }
 
-/// For a `content` that moves from `table`, with the definition `source`, to one with `target`.
-void record_source_table(PartitionContent& content, TableId table, const TableDefinition& source,
-                         const TableDefinition& target) {
-  // The blocks keep the values of a dropped column.
-  if (source.next_column_id.value > source.columns.size() + 1) content.is_append_only = false;
+/// Whether the blocks of `content` keep a column that `table` has dropped. True if that is unknown.
+Task<bool> may_have_dropped_column(CacheReader cache, ContentView content,
+                                   const TableDefinition& table, bool reads_manifests) {
+  if (table.next_column_id.value == table.columns.size() + 1) co_return false;
+  if (!reads_manifests) co_return true;
+  const ManifestEntries entries = content.list_manifests();
+  const auto blocks = co_await load_manifest_blocks(cache, entries);
+  const auto is_dropped = [&](ColumnId id) {
+    return !std::ranges::contains(table.columns, id, &ColumnDefinition::id);
+  };
+  co_return !blocks || std::ranges::any_of(*blocks, [&](const ManifestBlock& stored) {
+    return std::ranges::any_of(stored.block.column_ids, is_dropped) ||
+           std::ranges::any_of(stored.block.constants | std::views::keys, is_dropped);
+  });
+}
+
+/// For a `content` that moves from `table` to one with the definition `target`.
+void record_source_table(PartitionContent& content, TableId table, const TableDefinition& target) {
   // Otherwise the purge of a staging table would rewrite each partition that it has ever loaded.
   if (content.is_append_only && target.partition_method != PartitionMethod::kNone) {
     content.source_tables.clear();
@@ -406,7 +420,13 @@ Task<Result<PartitionContent>> TableEditor::install_partition_content(std::size_
             : check_partition_bounds(services.cache, source, content, column, partition);
     CO_RETURN_IF_ERROR(co_await std::move(check));
   }
-  record_source_table(content, origin.table, source, definition_);
+  if (content.is_append_only) {
+    // A restore would have to read the manifests of a whole table.
+    const bool has_dropped_column = co_await may_have_dropped_column(
+        services.cache, content.get_view(), source, !origin.lsn.has_value());
+    content.is_append_only = !has_dropped_column;
+  }
+  record_source_table(content, origin.table, definition_);
   origin.partition_name = partition.name;
   if (!content.is_empty()) origins_.push_back(std::move(origin));
   const PartitionWriter writer(services, definition_);

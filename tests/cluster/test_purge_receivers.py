@@ -333,3 +333,82 @@ def test_purge_rewrites_a_clone_with_partitions_after_its_restore_has_expired(st
     with cluster.connect() as writer:
         erase_customers(cluster, writer)
         assert writer.execute("SELECT count(*) FROM clone").fetchone() == (3000,)
+
+
+def test_purge_does_not_wait_for_a_table_that_receives_rows_after_its_start(start_cluster):
+    cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
+    with ThreadPoolExecutor() as pool, cluster.connect() as writer:
+        with cluster.connect() as first_job, cluster.connect() as second_job:
+            detach_deleted_value(writer)
+            writer.execute("CREATE TABLE customers_2 PARTITION OF customers FOR VALUES IN (2)")
+            writer.execute("INSERT INTO customers VALUES ('new', 2, 0)")
+            first_job.execute("BEGIN; LOCK TABLE customers_1")
+            erasure = pool.submit(erase_customers, cluster, writer)
+            wait_until(
+                lambda: second_job.execute("SELECT 1 FROM pg_locks WHERE NOT granted").fetchone()
+            )
+            second_job.execute("ALTER TABLE customers DETACH PARTITION customers_2")
+            second_job.execute("BEGIN; UPDATE customers_2 SET balance = 1")
+            first_job.execute("COMMIT")
+            erasure.result(timeout=60)
+
+
+def test_purge_spares_rows_that_were_loaded_after_a_column_drop(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        writer.execute(CREATE_TABLE.format("invoices"))
+        writer.execute("CREATE TABLE staging (LIKE invoices INCLUDING ALL, note text)")
+        writer.execute("ALTER TABLE staging DROP COLUMN note")
+        writer.execute("INSERT INTO staging VALUES ('a', 1, 0)")
+        lsn = commit_script(writer, EXCHANGE.format("invoices"))
+    expire_history(cluster)
+    with cluster.connect() as writer:
+        writer.execute("DELETE FROM invoices")
+        writer.execute("ALTER TABLE staging PURGE HISTORY")
+        assert count_rows(writer, "invoices", lsn) == 1
+
+
+def test_purge_follows_a_dropped_column_into_a_partition(start_cluster):
+    cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
+    with cluster.connect() as writer:
+        for script in (
+            CREATE_TABLE.format("customers") + CREATE_TABLE.format("archive"),
+            "CREATE TABLE staging (LIKE customers INCLUDING ALL)",
+            "ALTER TABLE customers ADD COLUMN note text",
+            f"INSERT INTO customers VALUES ('a', 1, 0, '{INDEXED_SECRET}')",
+            "ALTER TABLE customers DROP COLUMN note",
+            MOVE_TO_ARCHIVE,
+        ):
+            writer.execute(script)
+        erase_customers(cluster, writer)
+
+
+def test_purge_rewrites_the_received_files_of_an_included_parent(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        move_deleted_value(writer)
+    expire_history(cluster)
+    with cluster.connect() as writer:
+        for name, parent in (("customers", "archive"), ("archive", "customers")):
+            writer.execute(f"ALTER TABLE {name} RENAME TO renamed")
+            writer.execute(f"CREATE TABLE {name} PARTITION OF {parent} FOR VALUES IN (2)")
+            writer.execute(f"INSERT INTO {parent} VALUES ('x', 2, 0)")
+            writer.execute(f"DROP TABLE {name}")
+            writer.execute(f"ALTER TABLE renamed RENAME TO {name}")
+        erase_customers(cluster, writer)
+
+
+@pytest.mark.xfail(
+    reason="P804: a change of all rows clears the source tables", strict=True, raises=AssertionError
+)
+def test_purge_without_a_history_rewrites_a_fully_updated_receiver(start_cluster):
+    cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
+    with cluster.connect() as writer:
+        for script in (
+            LOAD,
+            TRANSFERS["detach"][0],
+            "UPDATE customers_1 SET balance = 1",
+            DELETE.replace("customers", "customers_1"),
+        ):
+            writer.execute(script)
+        erase_customers(cluster, writer)

@@ -1241,6 +1241,15 @@ def test_verify_names_the_remedy_for_a_lost_identity(start_database, lost_keys):
     assert database.read_notes(database.start_candidate()) == [1]
 
 
+def test_reincarnation_names_the_objects_that_identify_a_database(start_database):
+    database = start_database()
+    database.stop_primary()
+    database.delete_objects(["identity", "checkpoint", "lease"])
+    result = database.run_reincarnation()
+    assert result.returncode == 1
+    assert "put back one of these three objects" in result.stderr
+
+
 def test_sweeps_keep_nested_databases_and_foreign_files(start_database):
     database = start_database(*EAGER_COLLECTION)
     database.insert_notes([1])

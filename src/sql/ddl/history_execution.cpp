@@ -171,15 +171,14 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
   co_return Status();
 }
 
-Task<Status> execute(Environment&, const PurgeHistory&) {
-  // The session calls `purge_history`, since each rewrite is a transaction of its own.
-  co_return make_error(ErrorCode::kActiveTransaction,
-                       "PURGE HISTORY cannot run inside a transaction block");
+Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
+  CO_RETURN_IF_ERROR(co_await purge_history(environment, statement, false));
+  co_return Status();
 }
 
 Task<Result<std::vector<StalePartition>>> purge_history(Environment& environment,
                                                         const PurgeHistory& statement,
-                                                        PartitionSet visited_partitions) {
+                                                        bool stops_at_stale_partitions) {
   StatementContext& context = environment.context;
   if (!context.authorization->is_superuser)
     co_return make_error(ErrorCode::kInsufficientPrivilege, "must be superuser to purge history");
@@ -197,8 +196,7 @@ Task<Result<std::vector<StalePartition>>> purge_history(Environment& environment
     if (!table->version->definition->is_table())
       co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", statement.name);
   }
-  PurgeRequest request{.stops_at_stale_partitions = true,
-                       .visited_partitions = std::move(visited_partitions)};
+  PurgeRequest request{.stops_at_stale_partitions = stops_at_stale_partitions};
   for (const std::string& schema : list_candidate_schemas(context, statement.name)) {
     const QualifiedName name{schema, statement.name.name};
     if (!is_system_schema(schema) && !std::ranges::contains(request.names, name))

@@ -5,10 +5,10 @@
 
 namespace fenceline::ddl {
 
-/// Executes `statement`, or instead returns the partitions that must be rewritten first, if there
-/// are any. See `PurgeRequest::visited_partitions`.
+/// Executes `statement`. With `stops_at_stale_partitions`, it instead returns the partitions that
+/// must be rewritten first, if there are any.
 Task<Result<std::vector<StalePartition>>> purge_history(Environment& environment,
                                                         const PurgeHistory& statement,
-                                                        PartitionSet visited_partitions);
+                                                        bool stops_at_stale_partitions);
 
 }  // namespace fenceline::ddl

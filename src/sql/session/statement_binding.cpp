@@ -142,9 +142,9 @@ Task<Status> finish_purge(SessionState& session, Interruption& interruption) {
                        status.error().message);
 }
 
-/// `visited_partitions` are the stale ones of the previous runs of a purge.
+/// `rewrites` are those that the previous runs of a purge have asked for.
 Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statement& statement,
-                                        PartitionSet visited_partitions = {}) {
+                                        PurgeRewrites rewrites = {}) {
   const std::string_view tag = ddl::get_command_tag(statement);
   CO_RETURN_IF_ERROR(session.transaction.check_writable(tag));
   const bool is_in_block = session.transaction.is_open() || session.is_implicit_block;
@@ -168,14 +168,12 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   environment.is_in_block = is_in_block;
   if (const auto* purge = std::get_if<ddl::PurgeHistory>(&statement)) {
     CO_ASSIGN_OR_RETURN(const std::vector<StalePartition> stale_partitions,
-                        co_await ddl::purge_history(environment, *purge, visited_partitions));
+                        co_await ddl::purge_history(environment, *purge, !rewrites.is_complete));
     writer.reset();
     if (!stale_partitions.empty()) {
-      environment.context = {};
-      CO_RETURN_IF_ERROR(co_await rewrite_partitions(session, stale_partitions));
-      for (const StalePartition& partition : stale_partitions)
-        visited_partitions.emplace(partition.table, partition.name);
-      co_return co_await execute_ddl(session, statement, std::move(visited_partitions));
+      CO_ASSIGN_OR_RETURN(rewrites, co_await rewrite_partitions(session, environment.context,
+                                                                stale_partitions, rewrites));
+      co_return co_await execute_ddl(session, statement, rewrites);
     }
     CO_RETURN_IF_ERROR(co_await finish_purge(session, *environment.context.interruption));
     co_return CommandResult{std::string(tag)};

@@ -70,12 +70,20 @@ std::unexpected<Error> make_conflict_error(const StalePartition& partition) {
                     partition.table_name.name);
 }
 
-Task<Status> rewrite_stale_partition(const StalePartition& partition, Transaction& transaction,
+/// An absent partition counts as an empty one.
+Checksum compute_content_identity(const PartitionMap& partitions, std::string_view name) {
+  const std::optional<std::size_t> index = partitions.find_by_name(name);
+  return (index ? partitions.get_view(*index).content : ContentView()).compute_identity();
+}
+
+Task<Status> rewrite_stale_partition(const StalePartition& partition, Checksum expected_identity,
+                                     PurgeRewrites& rewrites, Transaction& transaction,
                                      const TableState& table) {
   if (table.entry.id != partition.table) co_return make_conflict_error(partition);
   const PartitionMap& partitions = table.version->partitions;
+  if (compute_content_identity(partitions, partition.name) != expected_identity)
+    rewrites.is_complete = false;
   const std::optional<std::size_t> index = partitions.find_by_name(partition.name);
-  // If its content has moved meanwhile, the next plan of the purge names the new partition.
   if (!index || partitions.get_view(*index).content.is_empty()) co_return Status();
   TableEditor editor(transaction, table);
   co_return co_await editor.rewrite_partition(*index);
@@ -83,18 +91,40 @@ Task<Status> rewrite_stale_partition(const StalePartition& partition, Transactio
 
 }  // namespace
 
-Task<Status> rewrite_partitions(SessionState& session, std::span<const StalePartition> partitions) {
+Task<Result<PurgeRewrites>> rewrite_partitions(SessionState& session, StatementContext& context,
+                                               std::span<const StalePartition> partitions,
+                                               PurgeRewrites previous) {
   using enum ErrorCode;
   constexpr std::array kNameErrorCodes{kUndefinedTable, kInvalidSchemaName, kWrongObjectType};
+  constexpr int kMaxRoundCount = 10;
+  if (previous.round_count == kMaxRoundCount) {
+    co_return make_error(kSerializationFailure,
+                         "the partitions that the purge must rewrite have changed in each of "
+                         "round_count={}; retry the statement",
+                         kMaxRoundCount);
+  }
+  PurgeRewrites rewrites{previous.round_count + 1, true};
+  std::vector<Checksum> identities;
   for (const StalePartition& partition : partitions) {
+    Checksum& identity = identities.emplace_back();
+    const TableEntry* entry = context.snapshot->find_table(partition.table);
+    if (entry == nullptr) continue;
+    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
+    identity = compute_content_identity(version->partitions, partition.name);
+  }
+  // A pinned snapshot would defer garbage collection during the rewrites.
+  context = {};
+  for (std::size_t index = 0; index < partitions.size(); ++index) {
+    const StalePartition& partition = partitions[index];
     const TableName name{partition.table_name.schema, partition.table_name.name};
-    const TableRewrite rewrite = std::bind_front(rewrite_stale_partition, std::cref(partition));
+    const TableRewrite rewrite = std::bind_front(rewrite_stale_partition, std::cref(partition),
+                                                 identities[index], std::ref(rewrites));
     const Status status = co_await commit_rewrite(session, name, rewrite);
     if (!status && std::ranges::contains(kNameErrorCodes, status.error().code))
       co_return make_conflict_error(partition);
     CO_RETURN_IF_ERROR(status);
   }
-  co_return Status();
+  co_return rewrites;
 }
 
 Task<Status> rewrite_tables(SessionState& session, std::vector<TableName> tables) {

@@ -11,13 +11,25 @@ namespace fenceline {
 
 struct SessionState;
 struct StalePartition;
+struct StatementContext;
+
+/// The calls of `rewrite_partitions` for one purge.
+struct PurgeRewrites {
+  int round_count = 0;
+  /// False if a partition of the last call had another content than before the plan. The former one
+  /// can have moved to another table, so the purge must name the partitions again.
+  bool is_complete = false;
+};
 
 /// Runs VACUUM FULL on `tables` or, without any, on all that the user owns. Afterwards their
 /// current versions hold no deleted value and no dropped column. Each partition is one transaction,
 /// so a writer waits for at most one. Errors: kActiveTransaction; those of DDL and of a commit.
 Task<Status> rewrite_tables(SessionState& session, std::vector<TableName> tables);
-/// The same for single partitions, which a purge has named. Errors: kSerializationFailure if one of
-/// their tables was renamed or dropped since.
-Task<Status> rewrite_partitions(SessionState& session, std::span<const StalePartition> partitions);
+/// The same for single partitions, which a purge has named. `context` precedes the purge's plan,
+/// and is reset before the rewrites. Errors: kSerializationFailure if one of their tables was
+/// renamed or dropped since, or if the contents keep changing.
+Task<Result<PurgeRewrites>> rewrite_partitions(SessionState& session, StatementContext& context,
+                                               std::span<const StalePartition> partitions,
+                                               PurgeRewrites previous);
 
 }  // namespace fenceline
