@@ -1,5 +1,6 @@
 """RESTORE repeats no restored ID after a setval() to the limit of its sequence."""
 
+import psycopg
 import pytest
 from support.compared_sessions import fetch_value
 from support.statements import expect_error
@@ -42,3 +43,21 @@ def test_restored_copy_of_a_full_sequence_stays_exhausted(cluster, column_type):
         writer.execute(f"RESTORE TABLE tickets FOR SYSTEM_VERSION AS OF {lsn}")
         with expect_error("2200H"):
             writer.execute("INSERT INTO tickets DEFAULT VALUES")
+
+
+@pytest.mark.xfail(
+    reason="P153: the rows of a text column cannot replace the position at the limit",
+    raises=psycopg.errors.SequenceGeneratorLimitExceeded,
+    strict=True,
+)
+def test_restore_follows_a_corrected_setval_despite_a_text_default(cluster):
+    with cluster.connect() as writer:
+        writer.execute(
+            f"""CREATE TABLE bills (id bigserial, label text DEFAULT nextval('bills_id_seq'));
+            INSERT INTO bills DEFAULT VALUES; SELECT setval('bills_id_seq', {2**63 - 1})"""
+        )
+        (lsn,) = writer.execute("SELECT fenceline_replay_lsn()").fetchone()
+        writer.execute("SELECT setval('bills_id_seq', 10)")
+        writer.execute("DELETE FROM bills")
+        writer.execute(f"RESTORE TABLE bills FOR SYSTEM_VERSION AS OF {lsn}")
+        assert fetch_value(writer, "INSERT INTO bills DEFAULT VALUES RETURNING id") > 10

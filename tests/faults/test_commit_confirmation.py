@@ -81,6 +81,23 @@ def test_primary_follows_a_setval_whose_outcome_was_unknown(deployment):
         assert position == (1, False)
 
 
+@pytest.mark.uninstrumented(reason="it waits 30 s for the commit timeout")
+def test_open_restore_skips_the_values_before_a_setval_whose_outcome_was_unknown(deployment):
+    with deployment.connect() as restorer, deployment.connect() as other:
+        restorer.execute("CREATE TABLE notes (id serial); INSERT INTO notes DEFAULT VALUES")
+        (lsn,) = restorer.execute("SELECT fenceline_commit_lsn()").fetchone()
+        restorer.execute("BEGIN; DROP TABLE notes")
+        restorer.execute(f"RESTORE TABLE notes FOR SYSTEM_VERSION AS OF {lsn}")
+        query = "SELECT max(nextval('notes_id_seq')) FROM generate_series(1, 5000)"
+        (last_value,) = other.execute(query).fetchone()
+        hold = deployment.store.add_fault("hold_before", **LEASE_WRITES)
+        with pytest.raises(psycopg.errors.SerializationFailure, match="may or may not"):
+            other.execute("SELECT setval('notes_id_seq', 100000)")
+        deployment.store.remove_fault(hold)
+        restorer.execute("COMMIT")
+        assert other.execute("SELECT nextval('notes_id_seq')").fetchone()[0] > last_value
+
+
 @pytest.mark.parametrize(
     "statement", ["CREATE TABLE IF NOT EXISTS added (id int)", "DROP TABLE IF EXISTS requests"]
 )

@@ -130,10 +130,10 @@ std::optional<SequencePosition> SequenceAllocator::find_position(
 }
 
 Int128 SequenceAllocator::find_unused_value(const Counter& counter, std::int64_t value) {
-  if (!counter.stored || !counter.is_generated ||
-      !has_reached(counter.definition, counter.position.value, value))
+  if (!counter.is_generated || !has_reached(counter.definition, counter.position.value, value))
     return value;
-  return Int128{counter.stored->value} + counter.definition.increment;
+  // After a forward setval() with an unknown outcome, `position` is still the last returned value.
+  return Int128{counter.stored.value_or(counter.position).value} + counter.definition.increment;
 }
 
 Int128 SequenceAllocator::find_unused_value(const SequenceDefinition& sequence,
