@@ -259,6 +259,23 @@ def test_statement_waits_for_an_index_that_takes_the_name_of_a_dropped_one(start
         assert is_index_valid(writer)
 
 
+def test_statement_waits_for_its_index_after_another_has_taken_the_name(start_index_cluster):
+    cluster = start_index_cluster()
+    with cluster.connect() as writer:
+        block = create_lines(cluster)
+        writer.execute("CREATE INDEX former ON lines (id, code)")
+        with hold_build(cluster, block) as (_, build):
+            writer.execute(
+                "ALTER INDEX lines_code RENAME TO renamed; ALTER INDEX former RENAME TO lines_code"
+            )
+            # The build is held, so a correct statement cannot end within any timeout.
+            with pytest.raises(TimeoutError):
+                build.result(timeout=1)
+        build.result()
+        writer.execute("DROP INDEX lines_code; ALTER INDEX renamed RENAME TO lines_code")
+        assert is_index_valid(writer)
+
+
 def test_statement_reports_a_missing_block(start_cluster):
     cluster = start_cluster(*OPTIONS, "--migration-interval=10ms", replicas=0)
     block = create_lines(cluster)

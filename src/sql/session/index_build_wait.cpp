@@ -18,12 +18,14 @@ struct AwaitedIndex {
     const std::vector<IndexDefinition>& indexes = definition.indexes;
     const auto former = std::ranges::find(last_indexes, name, &IndexDefinition::name);
     auto index = std::ranges::find(indexes, name, &IndexDefinition::name);
-    if (index == indexes.end() && former != last_indexes.end()) {
-      index = std::ranges::find_if(indexes, [&](const IndexDefinition& other) {
+    if (former != last_indexes.end() &&
+        (index == indexes.end() || index->columns != former->columns)) {
+      const auto renamed = std::ranges::find_if(indexes, [&](const IndexDefinition& other) {
         const auto namesake = std::ranges::find(last_indexes, other.name, &IndexDefinition::name);
         return other.columns == former->columns &&
                (namesake == last_indexes.end() || namesake->columns != other.columns);
       });
+      if (renamed != indexes.end()) index = renamed;
     }
     if (index == indexes.end()) return nullptr;
     name = index->name;
