@@ -7,10 +7,10 @@ function(fenceline_add_library name)
   set(target fenceline_${name})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  fenceline_combine_sources(${target} sources)
   add_library(${target} STATIC ${sources})
   target_link_libraries(${target} PUBLIC fenceline_options ${ARG_PUBLIC} PRIVATE ${ARG_PRIVATE})
   add_dependencies(${target} fenceline_messages_generated)
-  fenceline_use_precompiled_header(${target})
   fenceline_add_test(${name} "${PROJECT_SOURCE_DIR}/tests/unit/${name}" ${target} ${ARG_PRIVATE}
                      ${ARG_TEST})
 endfunction()
@@ -21,12 +21,12 @@ function(fenceline_add_test name directory)
   if(NOT sources)
     return()
   endif()
+  fenceline_combine_sources(${name}_test sources)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE "${PROJECT_SOURCE_DIR}/tests")
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                 "${PROJECT_BINARY_DIR}/tests")
-  fenceline_use_precompiled_header(${name}_test)
   add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1)
   # Only these tests stop event loops that have waiting tasks; see leak_suppressions.txt.
   if(NOT name MATCHES "^(cache|pool_simulator|residency|store_contract)$")
@@ -42,9 +42,13 @@ function(fenceline_add_program program)
   add_dependencies(programs ${program})
 endfunction()
 
-# Only sanitizer builds have a precompiled header.
-function(fenceline_use_precompiled_header target)
-  if(TARGET fenceline_precompiled_header)
-    target_precompile_headers(${target} REUSE_FROM fenceline_precompiled_header)
-  endif()
+# fenceline_combine_sources(<target> <variable>)
+#
+# Replaces the sources in <variable> by the translation units of a unity build.
+function(fenceline_combine_sources target variable)
+  execute_process(COMMAND "${FENCELINE_TOOLCHAIN}/bin/python" "${PROJECT_SOURCE_DIR}/scripts/unity_build.py"
+                          "${PROJECT_BINARY_DIR}/unity/${target}" ${${variable}}
+                  OUTPUT_VARIABLE units OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+  set(${variable} ${units} PARENT_SCOPE)
 endfunction()
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS scripts/unity_build.py)

@@ -19,7 +19,6 @@ foreach(source IN LISTS sources)
   target_link_libraries(${name} PRIVATE fenceline_fuzzer)
   target_link_options(${name} PRIVATE -fsanitize=fuzzer)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/fuzzers")
-  fenceline_use_precompiled_header(${name})
   add_dependencies(fuzzers ${name})
 endforeach()
 
