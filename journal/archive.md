@@ -117,9 +117,9 @@ main job's store requests instead, about 1,900 a second. `docs/performance.md` h
 
 - The first run ended with a wrong answer, which was the generator's. A filter depends on the hash bits that select its shard, so one object
   cannot be every shard of an unmerged segment. The new month now has distinct shards for its real values.
-- A replica [crashed](bug-V171-fill-crashes-after-plan-change.md).
+- A replica [crashed](bugs/bug-V171-fill-crashes-after-plan-change.md).
 - The build costs no refusal, and no partition change waited for it. It indexed about 150 small blocks a second, or 25 TB in 12 h (calculated).
 - The unmerged month adds about 400 GETs/s at 300 lookups/s, and causes refusals at 400. Its filters have 1.5 GB, which a real pool would hold as
   staged data. That was not measured: it needs `ARCHIVE_DISK_CACHE` of several GiB. Otherwise the remedy is that an exchange moves the
   staging table's merged segment, so that a lookup reads one more page instead of 50 filters.
-- A replica had 1.7 to 2.5 GB resident with a memory cache of 512 MiB. [Most of the excess was the allocator's](bug-F003-caches-exceed-resident-bound.md). Each of 3 replicas owns two thirds of the tables.
+- A replica had 1.7 to 2.5 GB resident with a memory cache of 512 MiB. [Most of the excess was the allocator's](bugs/bug-F003-caches-exceed-resident-bound.md). Each of 3 replicas owns two thirds of the tables.

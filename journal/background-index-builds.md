@@ -6,7 +6,7 @@
 15 hours for 25 TB, by calculation. The migration of format 1 already built without the lock, but a
 partition of 215 GB would have defeated it. It built a partition in one transaction, which a takeover
 loses. It kept all manifest entries in memory. And it caught up with writers by indexing the blocks
-that they had replaced, finally under the lock ([S04](bug-S04-migration-blocks-writers.md)).
+that they had replaced, finally under the lock ([S04](bugs/bug-S04-migration-blocks-writers.md)).
 
 ## Options
 

@@ -28,7 +28,7 @@ statement was refused. The staleness peaked at 1.03 s behind an old primary, and
   exceed the limit. A read that has taken 500 ms counts as failed. That is safe: a candidate's position
   always includes what it acknowledged, so "no store" matters only as a guard against unknown candidates.
 - **The member list shrinks at the wrong moment.** A new primary has no followers yet, and a restarting
-  standby is briefly absent. A server forgets a [stopped](bug-R43-forgotten-standby.md) candidate only after 5 s of one primary's lists without it,
+  standby is briefly absent. A server forgets a [stopped](bugs/bug-R43-forgotten-standby.md) candidate only after 5 s of one primary's lists without it,
   and also awaits every candidate that another one knows. A longer delay would stop reads in more outages.
 - **The monotonic clock stops in a suspension**, so the boot and wall clocks count too. The first version
   then refused logins right after a forward jump of the wall clock, and

@@ -2,7 +2,7 @@
 
 ## A default of release 1 depended on the inserting session
 
-Release 1 stored `DEFAULT '2026-01-01'::timestamptz` as written ([Q03](bug-Q03-default-literal-time-zone.md)), so sessions in different zones stored
+Release 1 stored `DEFAULT '2026-01-01'::timestamptz` as written ([Q03](bugs/bug-Q03-default-literal-time-zone.md)), so sessions in different zones stored
 different instants. PostgreSQL uses the zone of the defining session, which is not recorded.
 
 | Option | Result |

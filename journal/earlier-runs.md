@@ -164,4 +164,4 @@ shared AMD EPYC machine).
 
 ## Versioned buckets on MinIO
 
-A commit slowed from 21 to 59 ms after 14,000 commits ([L86](bug-L86-lease-versions-on-minio.md)).
+A commit slowed from 21 to 59 ms after 14,000 commits ([L86](bugs/bug-L86-lease-versions-on-minio.md)).

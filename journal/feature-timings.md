@@ -66,7 +66,7 @@ Ranges of three alternating runs, in seconds, with a load of up to 74. Each row 
 
 | Change | Statement | Before | After |
 |---|---|---|---|
-| [Merge the spilled keys](bug-V287-foreign-key-chunks.md), and collect them in a hash set | COPY of 1 million rows with a foreign key | 1.06–1.45 | 0.55–0.73 |
+| [Merge the spilled keys](bugs/bug-V287-foreign-key-chunks.md), and collect them in a hash set | COPY of 1 million rows with a foreign key | 1.06–1.45 | 0.55–0.73 |
 | | `ADD FOREIGN KEY`, 1 million rows | 1.46–1.64 | 0.54–0.64 |
 | | `ADD FOREIGN KEY`, 10 million rows | 23.8–27.5 | 5.8–6.3 |
 | Pass a single row to its CHECK as parameters, so that the lookup path evaluates it | 10,000 single INSERTs | 7.1–10.2 | 1.9–2.3 |

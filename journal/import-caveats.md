@@ -7,7 +7,7 @@ Release 2's manual had sentences that describe a guess or a loss under default s
 | Caveat | Rule now | Cost |
 |---|---|---|
 | `1.234` had a decimal point in a comma-delimited file | It is ambiguous with any delimiter. PostgreSQL reads a point, but it also refuses `1.234,5`; import accepts that, so it must not guess. Whole amounts with grouping points loaded 1,000 times too small | A file whose only fractions look like that needs `--decimal-separator`. Export marks its files |
-| `Bob,Rome` or `Bob,,` above the header was a title | A line that could be a row is a title only above an empty line, as `Account,12345` already was. The sample of 1,000 rows and the limit of five titles [are still needed](bug-V01-rows-above-an-empty-line.md) | `Customers,,` directly above the header needs the new `--header-line`, unless a typed or `NOT NULL` column excludes a row |
+| `Bob,Rome` or `Bob,,` above the header was a title | A line that could be a row is a title only above an empty line, as `Account,12345` already was. The sample of 1,000 rows and the limit of five titles [are still needed](bugs/bug-V01-rows-above-an-empty-line.md) | `Customers,,` directly above the header needs the new `--header-line`, unless a typed or `NOT NULL` column excludes a row |
 
 Keeping the exception only for columns of scale 3, which PostgreSQL's own output has, would still be a guess.
 
@@ -24,7 +24,7 @@ Of 141 variants of two sample files, none loaded wrongly. One showed a mistake i
 
 | Caveat | Reason |
 |---|---|
-| A pipe whose writer fails at a line end commits a prefix | The bytes and the end of the pipe equal those of a complete shorter file, so no reader can detect it. `COPY FROM STDIN` does the same. A replaced partition now has the check of [N05](bug-N05-truncated-file-replaces-partition.md) |
+| A pipe whose writer fails at a line end commits a prefix | The bytes and the end of the pipe equal those of a complete shorter file, so no reader can detect it. `COPY FROM STDIN` does the same. A replaced partition now has the check of [N05](bugs/bug-N05-truncated-file-replaces-partition.md) |
 | A narrow line of one text, a sentence, or a label with a colon is a title | It lacks fields, so it is no valid row of the file, for import or for `COPY`. Nothing distinguishes `Bob` from the title `Invoices`, and `COPY ... HEADER` skips any first line |
 | `1.25E7` is exact | The stored number is the written one, as in PostgreSQL's `numeric`. A writer's rounding is as invisible here as in `12500000`. Java and R write exact integers like this by default, and refusing them was I15 and I63. The default forms of writers that round stay refused |
 | A total with an unknown label or a valid key loads | It is a valid row, and `COPY` loads it |

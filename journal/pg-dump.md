@@ -17,7 +17,7 @@ REPEATABLE READ transaction. Here that transaction fails with 40001 after any ex
 `pg_dump` lists the tables before it locks them, and that list has the newest definitions. A staging table that was created after the snapshot would
 be listed and then not exist. So a transaction that has read no table moves its snapshot to the position of its last catalog query.
 
-Only the named tables keep their definitions: see [V284](bug-V284-lock-keeps-other-definitions.md).
+Only the named tables keep their definitions: see [V284](bugs/bug-V284-lock-keeps-other-definitions.md).
 
 ## Traps
 

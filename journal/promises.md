@@ -334,7 +334,7 @@ Items 5, 10 and 11 now have the weaker of their two wordings. The stronger one c
   dead one, and a full garbage list refuses commits, whereas TXN-8 says that a cursor delays no change. Copying
   the result at DECLARE needs unbounded space. The cursor fails with 40001, and never returns fewer rows.
 - Item 11. Holding the lock until the decision is possible, but allows a table one commit for each log write.
-  [W22](bug-W22-lock-timeout-ends-group-commit.md) measured that: 31 commits instead of 536, and 157 lock
+  [W22](bugs/bug-W22-lock-timeout-ends-group-commit.md) measured that: 31 commits instead of 536, and 157 lock
   timeouts in a program that works on release 1. The early release shows no uncommitted row. Its only
   visible effect is a retryable 40001 after the previous commit has failed. For the same reason
   `lock_timeout` does not end a commit that waits only for the log, even behind its predecessor's slot: the
@@ -347,7 +347,7 @@ The list above describes release 1. This one describes the documents at `9e5ae55
 Weaker than release 1:
 
 15. TKO-7: cached reads outlasted any store outage. Now one dead candidate during it stops every server after 30 s (guarantees.md: Limits), as does any outage during an upgrade (CHANGELOG.md).
-16. LIM-3: the bound rose from 2.5 to 3 times `--query-memory` (restored by [M60](bug-M60-resident-size-exceeds-bound.md)), and transfers take up to 64 MiB more (caching.md: Residency). One user gets 3/4 of the budget instead of 7/8.
+16. LIM-3: the bound rose from 2.5 to 3 times `--query-memory` (restored by [M60](bugs/bug-M60-resident-size-exceeds-bound.md)), and transfers take up to 64 MiB more (caching.md: Residency). One user gets 3/4 of the budget instead of 7/8.
 17. CCH-6 and CCH-9: warming used only spare quota. The fill now precedes lookups, with up to 80% of the reads; hedging is on by default, multiplies the requests of misses by 2.5, and may use 95% of the limit (caching.md).
 18. CCH-8: "a joining replica takes about 1/N of the extents, and no others move" is removed, without another bound (caching.md).
 19. OPS-13: a database whose prefix has `#`, `?`, `%`, `\` or `//` no longer opens, and must be copied. CHANGELOG.md omits the `.` and `..` segments and the outer spaces that deployment.md also refuses.
@@ -367,7 +367,7 @@ What became of them:
 | 18 | Stated again in caching.md. `moves_ownership_only_to_node_that_joins` tests it for hashed data. For planned data, `moves_little_more_than_its_share_to_a_joining_member` allows twice the share, and CHANGELOG.md has the reason |
 | 19 | Such prefixes open again, with percent escapes (configuration.md). CHANGELOG.md has the step for `#` and `?` |
 | 20, 22 | CHANGELOG.md has the reasons and the steps |
-| 21 | Most forms work again ([Q41](bug-Q41-newly-refused-forms.md)). CHANGELOG.md has the reason and the steps for the rest |
+| 21 | Most forms work again ([Q41](bugs/bug-Q41-newly-refused-forms.md)). CHANGELOG.md has the reason and the steps for the rest |
 | 23 | CHANGELOG.md has the reason, and `LOCK TABLE` in a read-only transaction restores it |
 | 24 | The claim is removed |
 

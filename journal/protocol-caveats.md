@@ -4,10 +4,10 @@ Release 2's manual named cases of a loss, a stale answer or a leak. Each is deci
 
 | Caveat | Decision |
 |---|---|
-| A late slot write on MinIO loses a commit | [Fixed](bug-N01-late-conditional-write.md). What remains needs a late write of `lease` too, and no read can detect it |
-| An unknown candidate commits while the known ones lack the store | [Fixed](bug-R97-alias-candidate-starts-in-outage.md) for an alias and for a released lease. Kept for a partition; see below |
+| A late slot write on MinIO loses a commit | [Fixed](bugs/bug-N01-late-conditional-write.md). What remains needs a late write of `lease` too, and no read can detect it |
+| An unknown candidate commits while the known ones lack the store | [Fixed](bugs/bug-R97-alias-candidate-starts-in-outage.md) for an alias and for a released lease. Kept for a partition; see below |
 | A default read on the primary after a pause that its clocks miss | Kept; see below |
-| An upload lands after the retention period | [Fixed](bug-N06-refused-object-stops-collection.md) by a second sweep for failed transactions. Kept for duplicates; see below |
+| An upload lands after the retention period | [Fixed](bugs/bug-N06-refused-object-stops-collection.md) by a second sweep for failed transactions. Kept for duplicates; see below |
 | The blocks of a damaged manifest stay | Kept; see below |
 | A versioned bucket keeps deleted data and every lease | Kept; see below |
 | An emulator that is started by hand is open to other users | [Fixed](local-privacy.md#an-emulator-that-is-started-by-hand) |

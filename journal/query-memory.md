@@ -134,6 +134,6 @@ Resident growth as a multiple of a budget of 512 MiB, one run each on a loaded m
 
 ## Open
 
-- That last factor is lower since [M60](bug-M60-resident-size-exceeds-bound.md). Parse trees and function results are counted after their allocation.
+- That last factor is lower since [M60](bugs/bug-M60-resident-size-exceeds-bound.md). Parse trees and function results are counted after their allocation.
 - Messages, planning, and statements that have sent rows are refused instead of waiting.
 - No user has a share of the threads. With 64 more slow statements than cores, only lookups are answered.

@@ -19,7 +19,7 @@ printed identical traces for 30 seeds.
 
 ## What it found
 
-- [T140](bug-T140-retry-acknowledges-unconfirmed-write.md).
+- [T140](bugs/bug-T140-retry-acknowledges-unconfirmed-write.md).
 - In 2 of 8,000 seeds, a takeover happened during the wait for unknown outcomes, which was the only wait that no check of the locks
   followed. The reply was right for a position before the takeover, but `fenceline_commit_lsn()` then named a commit of the successor
   that `lease` did not record. Such a transaction now fails with 40001, like any lock holder after a takeover.

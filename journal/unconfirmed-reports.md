@@ -43,7 +43,7 @@ G103, G201, H202 and K309 repeated, and are still open.
 | `'1:02 1.25 days'` keeps the fraction of the day, which PostgreSQL drops | The value is that of the text |
 | A correlated `ORDER BY ... LIMIT 1` is slow for thousands of rows | Speed |
 | `REPEATABLE READ` gives a false 40001 after 250,000 written keys | Documented; an exact answer needs an unbounded record of writes |
-| A `LEFT JOIN` with a condition, or a `LATERAL` subquery, over a large JSON document fails with 53200 | See [Y402](bug-Y402-join-condition-loses-document-guard.md) |
+| A `LEFT JOIN` with a condition, or a `LATERAL` subquery, over a large JSON document fails with 53200 | See [Y402](bugs/bug-Y402-join-condition-loses-document-guard.md) |
 | A sequence with a small range reserves few values for each commit | Speed |
 | `export` omits generated columns | Documented |
 
@@ -59,7 +59,7 @@ G103, G201, H202 and K309 repeated, and are still open.
 - The cases in which PostgreSQL orders checks and actions otherwise, such as two foreign keys on one column with conflicting actions.
 - Credentials from `role_arn`, web identity or a container; systemd; drivers over TLS; pgx, Npgsql and ODBC.
 - A `setval` that fails with 40001 after an unknown outcome may still take effect. A replica with a slow clock may not await a pending commit in `AS OF` a time.
-- Behind a pooler, a client that learned a type between two migrations may have its binary value read as the last type; see [H202](bug-H202-type-change-behind-pooler.md).
+- Behind a pooler, a client that learned a type between two migrations may have its binary value read as the last type; see [H202](bugs/bug-H202-type-change-behind-pooler.md).
 - Import does not seem to detect the stale files in a directory with `_committed_*` markers, or one file under two hard links.
 - A lost manifest that returns during a search for orphans; a transfer in a lost history segment; the duration of that search at full size.
 

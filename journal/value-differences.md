@@ -6,7 +6,7 @@ follows from the statement and the data, and not from its plan or the physical o
 | Difference | Decision | Reason |
 |---|---|---|
 | A constant key in an empty total; a key beside its cast | Refused | [Keys of grouping sets](grouping-set-keys.md) |
-| 0 and -0 as one constant or parameter | Fixed | [Q141](bug-Q141-negative-zero-in-set-operations.md) |
+| 0 and -0 as one constant or parameter | Fixed | [Q141](bugs/bug-Q141-negative-zero-in-set-operations.md) |
 | Last digits of a float aggregate in a window | Fixed | The window's order defines them; see below |
 | `min` and `max` of 0 and -0 in a window or with `ORDER BY` | Fixed | The last of equal values wins |
 | Last digits and overflow of other float aggregates; which equal value represents a group; row order without `ORDER BY` | No wrong answer | They depend on PostgreSQL's scan order, and on parallel and hashed plans |

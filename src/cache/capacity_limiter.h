@@ -10,7 +10,7 @@ namespace fenceline {
 /// A cache counts the bytes of its entries. Size classes, partly used pages and the state of each
 /// table can add half as much again, which only the resident size shows. So the caches lose
 /// capacity while that size approaches the bound. An eviction rarely frees a page,
-/// but later entries reuse its space. See journal/bug-F003-caches-exceed-resident-bound.md.
+/// but later entries reuse its space. See journal/bugs/bug-F003-caches-exceed-resident-bound.md.
 ///
 /// Deterministic; performs no I/O.
 class CapacityLimiter {

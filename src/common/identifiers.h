@@ -31,6 +31,8 @@ using TableId = Identifier<struct TableIdTag>;
 using ColumnId = Identifier<struct ColumnIdTag, std::uint32_t>;
 /// Increases with each structure change of a table: any DDL, partition changes included.
 using DefinitionVersion = Identifier<struct DefinitionVersionTag>;
+/// Never reused, so a recreated user inherits nothing. 0 is PUBLIC.
+using UserId = Identifier<struct UserIdTag, std::uint32_t>;
 /// Random. Distinguishes a database from its copies and from other databases.
 using IncarnationId = Identifier<struct IncarnationIdTag>;
 /// XXH3-64 of a byte sequence.

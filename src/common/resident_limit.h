@@ -4,7 +4,8 @@
 
 /// The allocator retains freed pages for a second, which saves page faults. Large statements free
 /// several times the memory budget in that time, so above a resident size the allocator purges at
-/// once, and uses no huge pages. Thread-safe. See journal/bug-M60-resident-size-exceeds-bound.md.
+/// once, and uses no huge pages. Thread-safe. See
+/// journal/bugs/bug-M60-resident-size-exceeds-bound.md.
 namespace fenceline {
 
 /// Set by src/allocator. Null under a sanitizer and in unit tests.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/identifiers.h"
 #include "common/result.h"
 #include "common/task.h"
 
@@ -30,6 +31,8 @@ constexpr bool is_background(RequestClass request_class) {
 struct RequestOptions {
   RequestClass request_class = RequestClass::kLookup;
   Deadline deadline = kNoDeadline;
+  /// The user whose statement needs the request, or 0 for the work of a server itself.
+  UserId user;
 };
 
 struct ByteRange {

@@ -206,9 +206,6 @@ enum Privilege : std::uint8_t {
   kTruncatePrivilege = 16,
 };
 
-/// Never reused, so a recreated user inherits nothing. 0 is PUBLIC.
-using UserId = Identifier<struct UserIdTag, std::uint32_t>;
-
 struct Grant {
   UserId grantee;
   std::uint8_t privileges = 0;

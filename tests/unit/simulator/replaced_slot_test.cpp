@@ -66,7 +66,8 @@ bool has_wrong_outcome_with_late_leases(std::uint64_t seed) {
          WEXITSTATUS(status) == kWrongOutcomeStatus;
 }
 
-/// The open bug N01, as a strict expected failure: see journal/bug-N01-late-conditional-write.md.
+/// The open bug N01, as a strict expected failure: see
+/// journal/bugs/bug-N01-late-conditional-write.md.
 TEST(ReplacedSlot, ExpectedFailureAnOutcomeIsWrongIfTheLeaseIsReplacedToo) {
   EXPECT_TRUE(std::ranges::any_of(std::views::iota(std::uint64_t{1}, 10 * kSeedCount),
                                   has_wrong_outcome_with_late_leases));

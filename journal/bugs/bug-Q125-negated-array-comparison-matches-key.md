@@ -10,6 +10,6 @@ random query that repeats `NOT BETWEEN SYMMETRIC` inside a key differed too, and
 
 **Cause.** Probably `normalize_conditions` matches the second key.
 
-**Fix.** The form fails with 0A000: see [the keys of grouping sets](grouping-set-keys.md).
+**Fix.** The form fails with 0A000: see [the keys of grouping sets](../grouping-set-keys.md).
 
 **Cost.** The refusals listed there.

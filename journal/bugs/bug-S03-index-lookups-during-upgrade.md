@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `tests/cluster/test_format_1_indexes.py::test_cold_lookup_reads_one_row_group`
-- Upgrade: The upgraded primary [migrates](../docs/internals/storage-format.md#format-1) secondary indexes in the background, which reads each block once. Until then, lookups use release 1's indexes, which replicas cache only on demand and nothing renews. So a lookup by an index scans each block that a row change has since written in an unmigrated partition of over 16,384 rows or 2 MiB, unless its bounds exclude the value. A change of a partition while it is being migrated makes the table's writers wait until it is indexed again (12 s for 8 million rows). Postpone row changes of large partitions, or exchange them.
+- Upgrade: The upgraded primary [migrates](../../docs/internals/storage-format.md#format-1) secondary indexes in the background, which reads each block once. Until then, lookups use release 1's indexes, which replicas cache only on demand and nothing renews. So a lookup by an index scans each block that a row change has since written in an unmigrated partition of over 16,384 rows or 2 MiB, unless its bounds exclude the value. A change of a partition while it is being migrated makes the table's writers wait until it is indexed again (12 s for 8 million rows). Postpone row changes of large partitions, or exchange them.
 
 **Found by** a model-run test of the operator's tools.
 

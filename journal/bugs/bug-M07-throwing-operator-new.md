@@ -11,6 +11,6 @@
 exception-safe.
 
 **Fix.** `operator new` only counts. Planning ends at explicit checkpoints; see
-[duckdb-source-build.md](duckdb-source-build.md).
+[duckdb-source-build.md](../duckdb-source-build.md).
 
 **Cost.** The limit can be exceeded by what is allocated between two checkpoints.

@@ -25,4 +25,4 @@ would leave such a partition without an index. Writers would have to extend an i
 format 2 cannot describe.
 
 **Fix.** Format 3 describes such an index, so a step reads no block under the lock, and repeats none
-after a row change. See [background index builds](background-index-builds.md).
+after a row change. See [background index builds](../background-index-builds.md).

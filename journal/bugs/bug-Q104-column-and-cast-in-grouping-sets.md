@@ -25,4 +25,4 @@ Of those that had matched, 92 are refused and none is wrong.
 
 **Cost.** One more projection for grouping sets over expressions, and the refusals.
 
-**Superseded** by [the rules for keys of grouping sets](grouping-set-keys.md), which refuse more of these forms.
+**Superseded** by [the rules for keys of grouping sets](../grouping-set-keys.md), which refuse more of these forms.

@@ -25,7 +25,7 @@ and the migration also build all indexes at once. One index of 10,000,000 rows t
 blocks fill the next buffer while a full one is written; no fix of that was tried.
 
 **Second fix.** A statement that would buffer over 2^21 entries leaves the rebuild to the background,
-which ends the growth of that `DELETE`. [Background builds](background-index-builds.md) reserve their
+which ends the growth of that `DELETE`. [Background builds](../background-index-builds.md) reserve their
 memory in the budget, list one column's entries at a time, and read nothing while they write a buffer.
 
 **Third fix.** All indexes of one writer share a buffer of an eighth of the budget, and the largest list is written when that is full.

@@ -20,4 +20,4 @@ other rows than PostgreSQL.
 
 **Cost.** Some refused queries had PostgreSQL's answer, such as `HAVING a.id > 0`.
 
-**Superseded** by [the rules for keys of grouping sets](grouping-set-keys.md), which refuse more of these forms.
+**Superseded** by [the rules for keys of grouping sets](../grouping-set-keys.md), which refuse more of these forms.

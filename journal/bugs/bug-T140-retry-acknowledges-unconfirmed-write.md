@@ -3,7 +3,7 @@
 - State: fixed
 - Test: `tests/faults/test_commit_confirmation.py::test_retry_waits_for_a_commit_that_is_visible_before_its_write_has_an_outcome`
 
-**Found by** the [transaction simulator](transaction-simulator.md), in 1 of its first 6,000 seeds, and in 10 of 1,500 once it
+**Found by** the [transaction simulator](../transaction-simulator.md), in 1 of its first 6,000 seeds, and in 10 of 1,500 once it
 also stalled the responses of writes. Release 2 has it.
 
 **Symptom.** After 08007, a retry got 23505, or committed with `ON CONFLICT DO NOTHING`, although `lease` did not record the slot

@@ -10,6 +10,6 @@
 **Cause.** Each took part of the budget, and a refusal was final.
 
 **Fix.** A refused statement waits for a grant and starts again; see
-[query-memory.md](query-memory.md#waiting-for-memory).
+[query-memory.md](../query-memory.md#waiting-for-memory).
 
 **Cost.** Repeated work.

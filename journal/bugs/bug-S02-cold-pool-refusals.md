@@ -12,7 +12,7 @@
 **Cause.** Caches filled by row group, on demand, within the store's request limit.
 
 **Fix.** Partition indexes and the fill by block address the large partitions; see [residency
-plan](residency-plan.md). The misses of an empty pool at full load still exceed the store's limit.
+plan](../residency-plan.md). The misses of an empty pool at full load still exceed the store's limit.
 No further attempt was made, since it is speed work.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # F014: Some tests failed only now and then
 
-Found by CI, which refused two commits for one test each. One failure under ThreadSanitizer beside lint was never explained ([ci-stages.md](ci-stages.md)).
+Found by CI, which refused two commits for one test each. One failure under ThreadSanitizer beside lint was never explained ([ci-stages.md](../ci-stages.md)).
 
 **Causes.** One was the race of [F015](bug-F015-commit-fault-hits-intent.md). The search below found another: ThreadSanitizer symbolizes a report before it
 suppresses it, and `llvm-symbolizer` then warns on the standard error of the program. Such a report in an uninstrumented library occurs only now and then, and failed

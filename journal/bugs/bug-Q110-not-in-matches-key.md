@@ -22,4 +22,4 @@ simplified, PostgreSQL reads the first in the select list, not in `GROUP BY`; `E
 
 **Cost.** Two more passes over the outputs when a query with grouping sets is bound.
 
-**Superseded** by [the rules for keys of grouping sets](grouping-set-keys.md), which refuse more of these forms.
+**Superseded** by [the rules for keys of grouping sets](../grouping-set-keys.md), which refuse more of these forms.

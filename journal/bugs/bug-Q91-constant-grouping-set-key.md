@@ -20,4 +20,4 @@ like a defect of PostgreSQL, and was not imitated; docs/sql-functions.md lists i
 
 **Cost.** That difference.
 
-**Superseded** by [the rules for keys of grouping sets](grouping-set-keys.md), which refuse more of these forms.
+**Superseded** by [the rules for keys of grouping sets](../grouping-set-keys.md), which refuse more of these forms.

@@ -17,4 +17,4 @@ which match different keys. The second is answered, and tested in `grouping_sets
 
 **Cost.** None since the fix of Q110, which answers the first form too.
 
-**Superseded** by [the rules for keys of grouping sets](grouping-set-keys.md), which refuse more of these forms.
+**Superseded** by [the rules for keys of grouping sets](../grouping-set-keys.md), which refuse more of these forms.

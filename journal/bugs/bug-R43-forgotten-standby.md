@@ -13,7 +13,7 @@ unreachable one too.
 
 **Fix.** A stopping candidate announces that in its answers to probes, and only such a candidate is forgotten.
 A refused connection is no evidence, since a firewall gives the same. A candidate that the isolated servers
-have never known remains indistinguishable from an outage; see [bounded staleness](bounded-staleness.md).
+have never known remains indistinguishable from an outage; see [bounded staleness](../bounded-staleness.md).
 
 **Cost.** After a candidate has died, every store outage stops reads after `--max-staleness`, until that
 candidate or all other servers have restarted. A candidate's stop takes 600 ms longer, after it has released

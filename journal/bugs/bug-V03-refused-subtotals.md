@@ -8,7 +8,7 @@
 **Symptom.** `ROLLUP (substr(code, 1, 1), substr(code, 1, 2))`, two calls of `split_part`, and
 `ROLLUP (due < current_date - 30, due < current_date - 60)` failed with 0A000. Release 2 answered them correctly.
 
-**Cause.** [The comparison of keys](grouping-set-keys.md) treated arguments as sets, any expression without a column as any
+**Cause.** [The comparison of keys](../grouping-set-keys.md) treated arguments as sets, any expression without a column as any
 constant, and every `rtrim` as a cast.
 
 **Fix.** Equally many arguments are compared by position, and two also swapped, as PostgreSQL inlines `1 + day`. A call that reads

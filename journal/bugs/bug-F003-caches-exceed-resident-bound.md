@@ -3,7 +3,7 @@
 - State: fixed
 - Test: `tests/faults/test_full_caches.py::test_versions_of_another_size_replace_dropped_ones`, `tests/unit/cache/capacity_limiter_test.cpp`
 
-**Found by** a model-run benchmark ([archive.md](archive.md)), and a profile of the primary ([history.md](history.md)).
+**Found by** a model-run benchmark ([archive.md](../archive.md)), and a profile of the primary ([history.md](../history.md)).
 
 **Symptom.** A replica held 1.7 to 2.5 GB with a memory cache of 512 MiB. The primary grew by 0.4 MiB a simulated month.
 

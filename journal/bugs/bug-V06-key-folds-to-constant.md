@@ -8,7 +8,7 @@
 **Symptom.** With `ROLLUP (coalesce(1, id))`, `coalesce(1, id) IS NULL` was true in the total, also in release 2. PostgreSQL
 gives false. Of 12,000 queries with randomly composed keys, 10 had other rows.
 
-**Cause.** [The rule for constant keys](grouping-set-keys.md) applied only to keys without a column. PostgreSQL folds first.
+**Cause.** [The rule for constant keys](../grouping-set-keys.md) applied only to keys without a column. PostgreSQL folds first.
 
 **Fix.** It applies to each key whose form simplification can change, also in the output of a subquery. Then none of 45,000 such
 queries had other rows.

@@ -12,8 +12,8 @@
 store again.
 
 **Fix.** The residency plan keeps two copies of popular data, and joining replicas copy from peers;
-see [failover](failover.md). Staged data has two copies too, and lookups borrow unused quota; see
-[zone-loss.md](zone-loss.md).
+see [failover](../failover.md). Staged data has two copies too, and lookups borrow unused quota; see
+[zone-loss.md](../zone-loss.md).
 
 `test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` covers the copies.
 

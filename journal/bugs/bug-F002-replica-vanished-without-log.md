@@ -3,7 +3,7 @@
 - State: the loss of evidence is fixed; the exit did not repeat
 - Test: `tests/cluster/test_cluster_supervisor.py::test_reports_any_other_exit`
 
-**Found by** a model-run benchmark ([month-end-full-size.md](month-end-full-size.md)).
+**Found by** a model-run benchmark ([month-end-full-size.md](../month-end-full-size.md)).
 
 **Symptom.** A replica was missing after a warm-up. The run passed, because clients retry elsewhere, and its directory was deleted.
 

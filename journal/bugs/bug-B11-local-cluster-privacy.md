@@ -10,6 +10,6 @@
 **Cause.** The programs used the default umask and the emulator's default keys.
 
 **Fix.** Files are private, secrets are random, and loopback HTTP checks `Host`; see [local
-privacy](local-privacy.md). The original reproduction, which fails on release 1, passes.
+privacy](../local-privacy.md). The original reproduction, which fails on release 1, passes.
 
 **Cost.** Scripts must read the secrets from `cluster status --json`.
