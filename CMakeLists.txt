@@ -13,8 +13,9 @@ include(cmake/modules.cmake)
 
 add_library(fenceline_options INTERFACE)
 target_include_directories(fenceline_options INTERFACE src tools)
-# The units of the unity build name their sources relative to the root.
-target_compile_options(fenceline_options INTERFACE "-iquote${PROJECT_SOURCE_DIR}")
+# The units of the unity build name their sources relative to the root. GCC takes an included
+# source for a header, in which a coroutine could not use the types of an unnamed namespace.
+target_compile_options(fenceline_options INTERFACE "-iquote${PROJECT_SOURCE_DIR}" -Wno-subobject-linkage)
 target_include_directories(fenceline_options SYSTEM INTERFACE "${FENCELINE_TOOLCHAIN}/include"
                                                               "${PROJECT_BINARY_DIR}/generated")
 target_compile_options(fenceline_options INTERFACE -O2 -g1 -march=x86-64-v2 -fno-omit-frame-pointer
