@@ -10,19 +10,21 @@
 #include "common/envelope.h"
 
 namespace fenceline {
-namespace {
 
-constexpr StoredFormat kPageFormat{"FLIX", "index page"};
-constexpr int kOrdinalBitCount = 16;
-constexpr std::uint64_t kEntryHashMask = 0xffffff;
-constexpr std::size_t kMaxConcurrentPageReads = 32;
-
+// In an unnamed namespace, this argument of a coroutine template crashes GCC 14 in a unity build.
 struct BlockIndexPage {
   std::size_t get_memory_size() const { return entries.size() * sizeof(entries[0]); }
 
   /// Sorted. Each is the lower 24 bits of a hash, followed by an ordinal.
   std::vector<std::uint64_t> entries;
 };
+
+namespace {
+
+constexpr StoredFormat kPageFormat{"FLIX", "index page"};
+constexpr int kOrdinalBitCount = 16;
+constexpr std::uint64_t kEntryHashMask = 0xffffff;
+constexpr std::size_t kMaxConcurrentPageReads = 32;
 
 Result<BlockIndexPage> decode_page(std::string_view bytes) {
   proto::BlockIndexPage message;
