@@ -29,7 +29,7 @@ DECLARED_NAME = re.compile(
     r"[A-Za-z\[][^=\n]*?[ &*](\w+)(?:\(| =|\{|\[|;))",
     re.MULTILINE,
 )
-USING_DIRECTIVE = re.compile(r"^using namespace (?!std::\w+_literals)([\w:]+);", re.MULTILINE)
+USING_DIRECTIVE = re.compile(r"^using (?:namespace|enum) (?!std::\w+_literals)(.+);", re.MULTILINE)
 COMMENT_OR_STRING = re.compile(r'//.*|"(?:[^"\\\n]|\\.)*"')
 UNQUALIFIED_NAME = re.compile(r"(?<![\w.])(?<!->)(?<!::)[A-Za-z_]\w*")
 
