@@ -3,3 +3,5 @@ fenceline_add_library(bench
          nlohmann_json::nlohmann_json pq
   PRIVATE Boost::process CURL::libcurl fenceline_maintenance)
 fenceline_add_program(fenceline-bench fenceline_bench CLI11::CLI11)
+# GCC reports a false positive in absl's discrete distribution.
+target_compile_options(fenceline_bench PRIVATE -Wno-free-nonheap-object)
