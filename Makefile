@@ -114,4 +114,4 @@ lint: configure
 	scripts/check_modules.py
 	git ls-files '*.py' ':!tests' | xargs --no-run-if-empty mypy
 	$(BUILD) --target fenceline_messages_generated
-	JOBS=$(JOBS) BUILD_DIRECTORY=$(BUILD_DIRECTORY) scripts/run-clang-tidy
+	scripts/run_clang_tidy.py --jobs $(JOBS) --build-directory $(BUILD_DIRECTORY)
