@@ -2,6 +2,7 @@
 
 #include <absl/functional/overload.h>
 
+#include "common/assertion.h"
 #include "common/time_slice.h"
 #include "sql/ddl/foreign_key_dependencies.h"
 #include "sql/ddl/view_dependencies.h"
@@ -82,7 +83,7 @@ Task<Status> execute_statement(Environment& environment, const Statement& statem
   StatementContext& context = environment.context;
   const bool was_superuser = context.authorization->is_superuser;
   const auto start_execution = absl::Overload{
-      [](const CreateTableAs&) -> Task<Status> { std::unreachable(); },
+      [](const CreateTableAs&) -> Task<Status> { fail_assertion("CreateTableAs is bound"); },
       [&](const RestoreTable& restore) { return execute_restore(environment, restore); },
       [&](const auto& alternative) { return execute(environment, alternative); }};
   environment.get_transaction().take_replaced_tables();

@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include "common/assertion.h"
 #include "sql/activity/advisory_locks.h"
 #include "sql/query/sequence_access.h"
 #include "sql/query/setting_values.h"
@@ -305,13 +306,13 @@ Task<Result<PortalPointer>> bind_utility(SessionState& session,
   if (const auto* prepared = std::get_if<utility::Execute>(&command))
     co_return co_await bind_execute(session, *prepared);
   co_return std::visit<Result<PortalPointer>>(
-      absl::Overload{[&](const utility::Execute&) -> PortalPointer { std::unreachable(); },
-                     [&](const utility::Fetch& fetch) { return bind_fetch(session, fetch); },
-                     [&](const utility::DeclareCursor& declare) {
-                       return make_portal(
-                           declare_cursor(session, declare, *statement, std::move(parameters)));
-                     },
-                     [&](const auto& other) { return make_portal(execute(session, other)); }},
+      absl::Overload{
+          [&](const utility::Execute&) -> PortalPointer { fail_assertion("Execute is bound"); },
+          [&](const utility::Fetch& fetch) { return bind_fetch(session, fetch); },
+          [&](const utility::DeclareCursor& declare) {
+            return make_portal(declare_cursor(session, declare, *statement, std::move(parameters)));
+          },
+          [&](const auto& other) { return make_portal(execute(session, other)); }},
       command);
 }
 
