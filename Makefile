@@ -50,7 +50,7 @@ configure: dependencies
 
 test: build-all reference-programs
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --progress
-	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest -n $$(( ($(JOBS) + 1) / 2 ))
+	FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin pytest -n $$(( $(JOBS) * 3 / 2 ))
 
 # Needs root on a Debian system that lacks a JDK, the JDBC driver, Chromium, HAProxy or
 # postgres_exporter.
@@ -101,7 +101,7 @@ package: build
 
 test-minio: build reference-programs
 	FENCELINE_TEST_STORE=minio FENCELINE_BIN_DIRECTORY=$(abspath $(BUILD_DIRECTORY))/bin \
-	  pytest -n $$(( ($(JOBS) + 3) / 4 )) -m 'not emulator' tests/cluster
+	  pytest -n $$(( ($(JOBS) + 1) / 2 )) -m 'not emulator' tests/cluster
 
 test-package: package reference-programs
 	scripts/test-package $(BUILD_DIRECTORY)

@@ -3,8 +3,12 @@
 Tests with servers depend on timing, so the suites of the release build share no core with
 another suite. Other builds, lint and the fuzzers have a low priority,
 and use the time that those suites leave on any core. A sanitizer's suite has the machine to itself.
+
+Three suites repeat the tests of `make test`: under each sanitizer, and on MinIO. With fewer than
+16 cores they run a fixed sample of its pytest cases, unless --complete is given.
 """
 
+import argparse
 import os
 import signal
 import subprocess
@@ -17,8 +21,9 @@ from pathlib import Path
 
 LOG_DIRECTORY = Path("build-logs").resolve()
 ALL_CORES = sorted(os.sched_getaffinity(0))
-# With fewer cores, the stages run in sequence, each on all cores.
-IS_CONCURRENT = len(ALL_CORES) >= 16
+# With fewer cores, the suites run in sequence, each on all cores.
+IS_LARGE_MACHINE = len(ALL_CORES) >= 16
+SAMPLE_INTERVAL = 4
 OUTPUT_LOCK = threading.Lock()
 RUNNING_SESSIONS: set[int] = set()
 
@@ -33,6 +38,8 @@ class Stage:
     # Set for tests with servers. Other stages use all cores, at `niceness`.
     cores: list[int] | None = None
     niceness: int = 19
+    # The stage runs one of this many pytest cases of each file.
+    sample_interval: int = 1
 
 
 @dataclass(frozen=True)
@@ -43,10 +50,13 @@ class Outcome:
     cpu_s: float = 0
 
 
-def list_stages() -> list[Stage]:
+def list_stages(sample_interval: int) -> list[Stage]:
     """Each stage names only earlier ones."""
-    split_index = len(ALL_CORES) * 7 // 16
-    first_cores, second_cores = ALL_CORES[:split_index], ALL_CORES[split_index:]
+    first_cores = second_cores = ALL_CORES
+    if IS_LARGE_MACHINE:
+        split_index = len(ALL_CORES) // 2
+        first_cores, second_cores = ALL_CORES[:split_index], ALL_CORES[split_index:]
+    after_test = () if IS_LARGE_MACHINE else ("test",)
     release = ("build-all", "reference-programs")
     release_suites = ("test", "test-minio", "test-clients")
     return [
@@ -55,37 +65,39 @@ def list_stages() -> list[Stage]:
         Stage("configure", niceness=0),
         Stage("build-all", ("configure",), niceness=0),
         Stage("model", ("configure",)),
-        Stage("build-all-tsan"),
-        Stage("build-all-asan", ("configure",), follows=("build-all",)),
-        Stage("lint", ("build-all",), follows=("build-all-asan", "build-all-tsan")),
+        # One build at a time, because a compiler needs up to 2 GiB.
+        Stage("build-all-tsan", ("configure",), follows=("build-all",)),
+        Stage("build-all-asan", ("configure",), follows=("build-all-tsan",)),
+        Stage("lint", ("build-all",), follows=("build-all-asan",)),
         Stage("fuzz", ("build-all-asan",)),
         Stage("test", release, cores=first_cores),
-        Stage("test-minio", release, cores=second_cores),
-        Stage("demo", release, cores=second_cores),
+        Stage("test-minio", release, after_test, second_cores, sample_interval=sample_interval),
+        Stage("demo", release, after_test, second_cores),
         Stage("test-package", release, follows=("demo",), cores=second_cores),
         Stage("test-clients", (*release, "client-programs"), ("test-package",), second_cores),
         # Together, these two would need more than all cores.
         Stage(
             "test-sanitized-tsan",
             (*release, "build-all-tsan"),
-            (*release_suites, "lint"),
+            (*release_suites, "lint", "fuzz"),
             ALL_CORES,
+            sample_interval=sample_interval,
         ),
         Stage(
-            "test-sanitized-asan", (*release, "build-all-asan"), ("test-sanitized-tsan",), ALL_CORES
+            "test-sanitized-asan",
+            (*release, "build-all-asan"),
+            ("test-sanitized-tsan",),
+            ALL_CORES,
+            sample_interval=sample_interval,
         ),
     ]
 
 
 def make_command(stage: Stage) -> list[str]:
     command = ["make", stage.target]
-    if not IS_CONCURRENT:
-        return command
     if stage.cores is None:
         return ["nice", "-n", str(stage.niceness), *command]
-    # A test worker mostly waits, so JOBS stays that of the whole machine.
-    core_list = ",".join(map(str, stage.cores))
-    return ["taskset", "--cpu-list", core_list, *command, f"JOBS={len(ALL_CORES)}"]
+    return ["taskset", "--cpu-list", ",".join(map(str, stage.cores)), *command]
 
 
 def run_stage(stage: Stage, outcomes: dict[str, Future[Outcome]], start_time: float) -> Outcome:
@@ -94,13 +106,14 @@ def run_stage(stage: Stage, outcomes: dict[str, Future[Outcome]], start_time: fl
         return Outcome("not run")
     start_s = time.monotonic() - start_time
     log_path = LOG_DIRECTORY / f"{stage.target}.log"
-    report_option = f"--junitxml='{log_path.with_suffix('.xml')}'"
+    pytest_options = f"--junitxml='{log_path.with_suffix('.xml')}'"
+    pytest_options += f" --sample-interval={stage.sample_interval}"
     with log_path.open("w") as log:
         process = subprocess.Popen(
             make_command(stage),
             stdout=log,
             stderr=subprocess.STDOUT,
-            env={**os.environ, "PYTEST_ADDOPTS": report_option},
+            env={**os.environ, "PYTEST_ADDOPTS": pytest_options},
             # Linux divides the CPU among sessions, so the builds must not share one with tests.
             start_new_session=stage.cores is not None,
         )
@@ -135,17 +148,21 @@ def stop_stages(signal_number: int, _frame: object) -> None:
 
 
 def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--complete", action="store_true", default=IS_LARGE_MACHINE)
+    sample_interval = 1 if parser.parse_args().complete else SAMPLE_INTERVAL
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, stop_stages)
     LOG_DIRECTORY.mkdir(exist_ok=True)
-    stages = list_stages()
+    stages = list_stages(sample_interval)
     start_time = time.monotonic()
     futures: dict[str, Future[Outcome]] = {}
-    with ThreadPoolExecutor(len(stages) if IS_CONCURRENT else 1) as pool:
+    with ThreadPoolExecutor(len(stages)) as pool:
         for stage in stages:
             futures[stage.target] = pool.submit(run_stage, stage, futures, start_time)
     outcomes = {target: future.result() for target, future in futures.items()}
     print_summary(outcomes)
+    print(f"The suites of MinIO and the sanitizers had {sample_interval=}")
     return 0 if all(outcome.status == "passed" for outcome in outcomes.values()) else 1
 
 

@@ -26,7 +26,11 @@ DEPENDENCY_DIRECTORY = (ROOT_DIRECTORY / ".deps").resolve()
 TOOLCHAIN_DIRECTORY = DEPENDENCY_DIRECTORY / "toolchain"
 CACHE_DIRECTORY = DEPENDENCY_DIRECTORY / "clang-tidy-cache"
 # The toolchain determines the libraries' headers. The name of DuckDB's directory has its patches.
-SHARED_INPUTS = [ROOT_DIRECTORY / ".clang-tidy", TOOLCHAIN_DIRECTORY / ".installed.yml", __file__]
+SHARED_INPUTS = [
+    ROOT_DIRECTORY / ".clang-tidy",
+    TOOLCHAIN_DIRECTORY / ".installed.yml",
+    Path(__file__),
+]
 INCLUDE = re.compile(r'^\s*#\s*include "(.+)"', re.MULTILINE)
 USING_DECLARATION = re.compile(r"^\s*(?:using [\w:]+::|namespace (?=\w+ =))(\w+)", re.MULTILINE)
 
@@ -80,11 +84,13 @@ def list_included_files(path: Path, build_directory: Path) -> list[Path]:
 def compute_cache_key(unit: Unit, build_directory: Path) -> str:
     inputs = list(unit.sources)
     for path in inputs:
-        inputs += [item for item in list_included_files(path, build_directory) if item not in inputs]
+        inputs += [
+            item for item in list_included_files(path, build_directory) if item not in inputs
+        ]
     description = repr(unit).replace(str(build_directory), "").replace(str(ROOT_DIRECTORY), "")
     digest = hashlib.sha256(description.encode())
     for input_path in (*SHARED_INPUTS, *inputs):
-        digest.update(hashlib.sha256(Path(input_path).read_bytes()).digest())
+        digest.update(hashlib.sha256(input_path.read_bytes()).digest())
     return digest.hexdigest()
 
 

@@ -1,5 +1,7 @@
 import contextlib
 import itertools
+import math
+import zlib
 
 import pytest
 from support.cluster import Cluster
@@ -7,8 +9,33 @@ from support.postgres import Postgres
 from support.programs import BIN_DIRECTORY
 
 
+def pytest_addoption(parser):
+    parser.addoption(
+        "--sample-interval",
+        type=int,
+        default=1,
+        help="run one of this many cases of each file, rounded up, and always the same ones",
+    )
+
+
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
+    select_sample(config, items)
+    start_slow_tests_first(config, items)
+
+
+def select_sample(config, items):
+    """The hash of its name ranks each case, so a new test hardly changes the sample."""
+    sample_interval = config.getoption("sample_interval")
+    sample = set()
+    for _, file_items in itertools.groupby(items, lambda item: item.path):
+        ranked_items = sorted(file_items, key=lambda item: zlib.crc32(item.nodeid.encode()))
+        sample.update(ranked_items[: math.ceil(len(ranked_items) / sample_interval)])
+    config.hook.pytest_deselected(items=[item for item in items if item not in sample])
+    items[:] = [item for item in items if item in sample]
+
+
+def start_slow_tests_first(config, items):
     """Moves the slow tests to the starts of the equal slices that xdist gives to its workers."""
     worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
     slow_items = [item for item in items if item.get_closest_marker("slow")]
