@@ -158,5 +158,6 @@ its decision, and [the manual](../README.md#documentation) describes the present
 ## Thresholds and timers
 
 - [The protocol's timers and rare cases](protocol-details.md)
+- [Epoch markers, for a store that applies writes of the lease late](epoch-markers.md)
 - [Thresholds of the storage layer](storage-thresholds.md)
 - [Thresholds of the cache and the lookup path](cache-thresholds.md)

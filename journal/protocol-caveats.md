@@ -4,7 +4,7 @@ Release 2's manual named cases of a loss, a stale answer or a leak. Each is deci
 
 | Caveat | Decision |
 |---|---|
-| A late slot write on MinIO loses a commit | [Fixed](bugs/bug-N01-late-conditional-write.md). What remains needs a late write of `lease` too, and no read can detect it |
+| A late slot write on MinIO loses a commit | [Fixed](bugs/bug-N01-late-conditional-write.md). What remains needs a late write of `lease` too, which [epoch markers](epoch-markers.md) would survive |
 | An unknown candidate commits while the known ones lack the store | [Fixed](bugs/bug-R97-alias-candidate-starts-in-outage.md) for an alias and for a released lease. Kept for a partition; see below |
 | A default read on the primary after a pause that its clocks miss | Kept; see below |
 | An upload lands after the retention period | [Fixed](bugs/bug-N06-refused-object-stops-collection.md) by a second sweep for failed transactions. Kept for duplicates; see below |

@@ -46,9 +46,13 @@ The first rule was a wrong guess: a holder whose late renewal has erased the suc
 successor's fence lands in its *next* slot.
 
 **What remains.** If the store replaces both `lease` and a slot in one takeover, every trace of the successor can be
-gone or still in flight when the old primary reads. No read can then detect it. Agreement without any atomic write
-needs a key for each writer and a fixed set of candidates, as in Disk Paxos. The simulator and `models/replacement.pml` have
+gone or still in flight when the old primary reads. The simulator and `models/replacement.pml` have
 that fault as an expected failure. [F701](bug-F701-late-checkpoint-revives-commit.md) adds late writes of `checkpoint`.
+
+**A fix for that exists, but is not merged.** It was a wrong guess that agreement needs a fixed set of candidates. With
+[epoch markers](../epoch-markers.md), a successor creates an object that no late write can remove, and a primary reads it after each slot.
+A splitter elects at most one holder of an epoch, and the slot after a contested fence names its snapshot. That holds in Spin and in the simulator,
+unless writes of both `lease` and `checkpoint` are late by the retention period. It costs two GETs for each commit, and 0.2 s for each takeover.
 
 **Cost.** After a takeover from an expired lease, the first slot waits for two writes and a read. A switchover does not
 wait. A primary that cannot write snapshots commits nothing after such a takeover.
