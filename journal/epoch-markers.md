@@ -39,10 +39,10 @@ its snapshot, and refuses the log. A candidate that has lagged for as long can c
 |---|---|
 | Replicas without a stream | They read no marker, and send no further request before a fork. One that has applied a discarded slot exits, as today |
 | A starting server | It can apply a discarded commit before the seal, and its LSN must not move back. So it tells its observer nothing until the end of the log, and then resets it |
-| Backups | They read only what `lease` records, which is final, and copy no marker. A pass can fail while `lease` is behind the backup |
+| Backups | They read only what `lease` records, which is final, and copy no marker. A pass while `lease` is behind the backup is untested |
 | Restores and copies | A missing marker is harmless, since no write is in flight. A leftover one costs an epoch. `reincarnate` needs no change |
 | Truncation | It deletes seals and their snapshots as usual, and keeps one marker for each epoch |
-| Releases 1 to 4 | Their buckets have no markers, and step 1 starts at the log's epoch. Their programs ignore markers and the seal's field, but their primaries check nothing, so none may run |
+| Releases 1 to 4 | Their buckets have no markers, and step 1 starts at the log's epoch. Their programs ignore markers and the seal's field, but their primaries check nothing, so none may run. This is read from the code, and untested |
 
 ## Options
 
@@ -70,6 +70,8 @@ The simulator ran the implementation. It applied 30% of the slots, 10% of the wr
 | No check finds a marker | 1,000 | 13, with a wrong outcome |
 | Markers are written unconditionally | 1,000 | 29, such as two holders of one epoch |
 | A retention of at most 0.6 s, which breaks the assumption | 1,000 | 2: both pointers name a deleted snapshot |
+
+The simulator's 5,000 usual seeds pass too, with their restores and copies. In 100 seeds with the late writes above, every position that `fetch_log` gave to a backup stayed in the log that `verify` reads.
 
 ## Cost
 
