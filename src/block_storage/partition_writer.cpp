@@ -140,8 +140,10 @@ Task<Result<PartitionContent>> PartitionWriter::change_rows(
   std::vector<ManifestBlock> blocks;
   std::ranges::move(results | std::views::join, std::back_inserter(blocks));
   discard_replaced_objects(old_blocks, blocks);
-  const bool is_replaced =
-      deleted_rows.size() == content.row_count && !indexes.keeps_deleted_entries();
+  // The new rows can be those of an UPDATE, which keep values of the source tables.
+  const bool is_replaced = deleted_rows.size() == content.row_count &&
+                           !indexes.keeps_deleted_entries() &&
+                           (rows.order.empty() || content.source_tables.empty());
   CO_ASSIGN_OR_RETURN(PartitionContent changed,
                       co_await finish_content(manifests, std::move(blocks), indexes));
   if (is_replaced) changed.source_tables.clear();

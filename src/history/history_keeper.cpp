@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "common/metrics.h"
 #include "history/history_step.h"
 
@@ -13,6 +15,11 @@ constexpr Duration kWarningInterval = std::chrono::minutes(1);
 
 std::unexpected<Error> make_cancellation_error() {
   return make_error(ErrorCode::kQueryCanceled, "the purge was canceled");
+}
+
+/// A restore can bring back the files that the rewrite of a stale partition has replaced.
+bool has_restore_after(const HistoryState& state, Lsn lsn) {
+  return !state.restores.empty() && state.restores.back()->lsn() > lsn.value;
 }
 
 }  // namespace
@@ -123,7 +130,8 @@ Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request
   const HistoryReader reader(make_store_loader(reader_), catalog_);
   const bool has_transfers = options_.retention != Duration();
   CO_ASSIGN_OR_RETURN(PurgePlan plan, co_await plan_purge(reader, request.names, has_transfers));
-  if (!request.stops_at_stale_partitions) plan.report.stale_partitions.clear();
+  if (request.rewritten_lsn && !has_restore_after(reader.get_state(), *request.rewritten_lsn))
+    plan.report.stale_partitions.clear();
   if (plan.merged_tables.empty() || !plan.report.stale_partitions.empty()) co_return plan;
   std::set<TableId> cleared_tables;
   for (const TableEntry& entry : plan.merged_tables) {
@@ -134,7 +142,10 @@ Task<Result<PurgePlan>> HistoryKeeper::prepare_purge(const PurgeRequest& request
   const HistoryReader later_reader(make_store_loader(reader_), catalog_);
   CO_ASSIGN_OR_RETURN(
       plan, co_await plan_purge(later_reader, request.names, has_transfers, cleared_tables));
-  plan.report.stale_partitions.clear();
+  const Lsn checked_lsn =
+      std::max(request.rewritten_lsn.value_or(Lsn()), reader.get_snapshot().get_lsn());
+  if (!has_restore_after(later_reader.get_state(), checked_lsn))
+    plan.report.stale_partitions.clear();
   co_return plan;
 }
 

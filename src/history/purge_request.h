@@ -3,10 +3,12 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "log/table_change.h"
 #include "schema/table_definition.h"
 
 namespace fenceline {
@@ -33,11 +35,12 @@ class PurgeCancellation {
 
 /// The operation that the history records for the rewrite of a partition.
 inline constexpr std::string_view kRewriteCommand = "VACUUM FULL";
+inline constexpr std::string_view kPurgeCommand = "PURGE HISTORY";
 
-/// A partition of another table that can hold removed values of a purged one. It can be absent.
+/// A partition that has received removed values of a purged table. It can be absent.
 struct StalePartition {
-  TableId table;
-  QualifiedName table_name;
+  /// As of the purge's plan.
+  TableEntry table;
   std::string name;
 };
 
@@ -48,7 +51,9 @@ struct PurgeRequest {
   /// Called on another thread.
   std::function<std::string(const QualifiedName&)> describe_purge;
   std::shared_ptr<PurgeCancellation> cancellation = std::make_shared<PurgeCancellation>();
-  bool stops_at_stale_partitions = false;
+  /// The caller has rewritten all stale partitions of a plan that is not older than this position.
+  /// The purge then ignores the stale partitions, unless a restore has followed that position.
+  std::optional<Lsn> rewritten_lsn = Lsn{UINT64_MAX};
 };
 
 struct PurgeReport {
@@ -57,7 +62,7 @@ struct PurgeReport {
   std::vector<QualifiedName> other_tables;
   /// The existing tables that had `name`, and keep their former versions.
   std::vector<QualifiedName> renamed_tables;
-  /// Empty unless `PurgeRequest::stops_at_stale_partitions`. If there are any, nothing is purged.
+  /// If there are any, nothing is purged.
   std::vector<StalePartition> stale_partitions;
   /// A table still references an object that a recovery point has given up. That prevents the
   /// search for orphans.

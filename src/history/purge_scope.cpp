@@ -1,7 +1,10 @@
 #include "history/purge_scope.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "catalog/partition_names.h"
 #include "catalog/table_version.h"
@@ -19,6 +22,17 @@ constexpr std::size_t kMaxConcurrentReads = 64;
 /// Release 3 recorded only which tables have received objects.
 bool has_row_transfers(const proto::HistoryCommit& commit) {
   return commit.description().format_version() != 0;
+}
+
+/// Returns `table`, its possible receivers, and in turn theirs.
+std::set<TableId> list_awaited_tables(const ReceivedRows& received_rows, TableId table) {
+  std::set<TableId> tables{table};
+  for (std::size_t count = 0; std::exchange(count, tables.size()) != tables.size();) {
+    for (const auto& [id, end_lsn] : received_rows.find_possible_receivers(tables)) {
+      if (end_lsn == ReceivedRows::kPresentLsn) tables.insert(id);
+    }
+  }
+  return tables;
 }
 
 /// The tables that have had one name.
@@ -74,14 +88,26 @@ class ScopeSearch {
     std::set<TableId> holders = uses.named_tables;
     holders.insert(uses.expired_tables.begin(), uses.expired_tables.end());
     scope.source_tables = holders;
-    for (const auto& [id, partition_name] : received_rows.list_stale_partitions(holders)) {
+    auto stale_locations =
+        received_rows.list_stale_partitions(holders) | std::ranges::to<std::set>();
+    const std::map<TableId, Lsn> possible_receivers =
+        received_rows.find_possible_receivers(holders);
+    for (const auto& [id, end_lsn] : possible_receivers) {
+      const TableEntry* entry = snapshot_.find_table(id);
+      if (entry != nullptr && end_lsn == ReceivedRows::kPresentLsn)
+        CO_RETURN_IF_ERROR(
+            co_await add_possible_receiver(*entry, received_rows, scope, stale_locations));
+    }
+    for (const auto& [id, partition_name] : stale_locations) {
       if (const TableEntry* entry = snapshot_.find_table(id))
-        scope.stale_partitions.push_back({id, entry->name, partition_name});
+        scope.stale_partitions.push_back({*entry, partition_name});
     }
     // No VACUUM FULL of these has preceded the purge, so they can have stale partitions.
     scope.named_tables.insert(included_parents_.begin(), included_parents_.end());
     holders.insert(included_parents_.begin(), included_parents_.end());
-    CO_ASSIGN_OR_RETURN(const auto end_lsns, co_await find_holders(holders));
+    CO_ASSIGN_OR_RETURN(auto end_lsns, co_await find_holders(holders));
+    for (const auto& [id, end_lsn] : possible_receivers)
+      end_lsns[id] = std::max(end_lsns[id], end_lsn);
     for (const auto& [id, end_lsn] : end_lsns) {
       holders.insert(id);
       // An interrupted purge may have left garbage of a dropped table, which has nothing to lose.
@@ -223,14 +249,40 @@ class ScopeSearch {
           parent_names_[table.id] = parent_name;
       }
     };
-    for (const auto& page : stored.version.partitions.get_pages()) add_names(*page);
+    co_return co_await visit_pages(stored, add_names);
+  }
+
+  Task<Status> visit_pages(const StoredTableVersion& stored,
+                           absl::FunctionRef<void(const PartitionPage&)> visit_page) const {
+    for (const auto& page : stored.version.partitions.get_pages()) visit_page(*page);
     for (const ObjectReference& reference : stored.pages) {
       if (state_.lost_objects->contains(reference.id)) continue;
       CO_ASSIGN_OR_RETURN(const SharedBytes page_bytes, co_await reader_.get_loader()(reference));
       CO_ASSIGN_OR_RETURN(const PartitionPage page, decode_partition_page(page_bytes.get_view()));
-      add_names(page);
+      visit_page(page);
     }
     co_return Status();
+  }
+
+  /// The rewrite of a table with partitions can take days, and the end of its history may be
+  /// needless, so the user decides. That is impossible if its purge would wait for this one.
+  Task<Status> add_possible_receiver(const TableEntry& entry, const ReceivedRows& received_rows,
+                                     PurgeScope& scope,
+                                     std::set<ReceivedRows::Location>& stale_locations) const {
+    CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await reader_.get_loader()(entry.version));
+    CO_ASSIGN_OR_RETURN(const auto stored, decode_table_version(bytes.get_view()));
+    if (stored.version.definition->partition_method != PartitionMethod::kNone &&
+        !contains_any(list_awaited_tables(received_rows, entry.id), scope.source_tables)) {
+      scope.undecided_tables.push_back(entry.name);
+      co_return Status();
+    }
+    scope.rewritten_tables.insert(entry.id);
+    const auto add_partitions = [&](const PartitionPage& page) {
+      for (const PartitionView& partition : page.list_views()) {
+        if (!partition.content.is_empty()) stale_locations.emplace(entry.id, partition.name);
+      }
+    };
+    co_return co_await visit_pages(stored, add_partitions);
   }
 
   void add_released_links() {

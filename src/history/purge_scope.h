@@ -24,6 +24,11 @@ struct PurgeScope {
   std::set<TableId> holding_tables;
   /// The partitions of those tables that can still have their deleted values.
   std::vector<StalePartition> stale_partitions;
+  /// The tables with partitions that may have received such values under release 3, in unknown
+  /// partitions. Their own purge must come first.
+  std::vector<QualifiedName> undecided_tables;
+  /// The other possible receivers. `stale_partitions` has all their partitions.
+  std::set<TableId> rewritten_tables;
   /// The tables that may have held such rows at a time of which the history has no details.
   std::set<TableId> earlier_tables;
   /// All of the above, and each table that can have a common object with one of them.

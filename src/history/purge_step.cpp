@@ -28,6 +28,15 @@ std::unexpected<Error> make_size_error() {
                     kMaxPurgedObjectCount);
 }
 
+std::unexpected<Error> make_undecided_error(const QualifiedName& name,
+                                            const QualifiedName& receiver) {
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "cannot purge the history of table \"{0}\", because table \"{1}\" of schema "
+                    "\"{2}\" may have received its files under release 3; run VACUUM FULL and "
+                    "PURGE HISTORY on \"{1}\", and then repeat this statement",
+                    name.name, receiver.name, receiver.schema);
+}
+
 class PurgePlanner {
  public:
   PurgePlanner(const HistoryReader& reader, bool has_transfers, std::set<TableId> cleared_tables)
@@ -76,6 +85,8 @@ class PurgePlanner {
       refusal.error().message += ", and then repeat this statement for the table of that name";
       co_return refusal;
     }
+    if (!scope_.undecided_tables.empty())
+      co_return make_undecided_error(scope_.name, scope_.undecided_tables.front());
     PurgePlan plan{HistoryStep(state_),
                    {scope_.name, {}, scope_.renamed_tables, scope_.stale_partitions}};
     if (cleared_tables_.empty()) {
@@ -105,6 +116,12 @@ class PurgePlanner {
     index.set_purge_count(index.purge_count() + 1);
     if (index.has_lost_transfers()) add_source_groups(index);
     index.clear_has_lost_transfers();
+    // Without a history, `ReceivedRows` sees neither the rewrites nor this purge.
+    for (proto::RowHolder& holder : *index.mutable_row_holders()) {
+      const TableId id{holder.table_id()};
+      if (scope_.source_tables.contains(id) || scope_.rewritten_tables.contains(id))
+        holder.clear_possible_source_table_ids();
+    }
     if (snapshot_.get_lsn() <= state_.released_lsn) co_return plan;
     proto::HistoryPurge& purge = *index.add_purges();
     purge.set_lsn(snapshot_.get_lsn().value);
@@ -274,21 +291,24 @@ class PurgePlanner {
   }
 
   /// Purges each table with a readable version that can hold removed values of the named ones,
-  /// however long ago it has received them, and names its partitions that still can.
+  /// however long ago it has received them, and names its partitions that still can. Files that
+  /// have returned to a named table may have missed its VACUUM FULL.
   void add_stale_tables() {
     std::set<std::pair<TableId, std::string>> current_partitions;
     for (auto& [id, table] : tables_) {
-      if (scope_.source_tables.contains(id)) continue;
-      const std::set<std::string>& names = table.current_sources.get_stale_partitions();
-      if (!names.empty() || !table.former_sources.get_stale_partitions().empty())
+      const bool is_named = scope_.source_tables.contains(id);
+      const std::set<std::string>& names = is_named
+                                               ? table.current_sources.get_returned_partitions()
+                                               : table.current_sources.get_stale_partitions();
+      if (!is_named && (!names.empty() || !table.former_sources.get_stale_partitions().empty()))
         add_purged_table(table);
       for (const std::string& name : names) current_partitions.emplace(id, name);
     }
     std::erase_if(scope_.stale_partitions, [&](const StalePartition& partition) {
-      return current_partitions.contains({partition.table, partition.name});
+      return current_partitions.contains({partition.table.id, partition.name});
     });
     for (const auto& [id, name] : current_partitions)
-      scope_.stale_partitions.push_back({id, snapshot_.find_table(id)->name, name});
+      scope_.stale_partitions.push_back({*snapshot_.find_table(id), name});
   }
 
   /// Connects each table with the sources of its partitions, for the later purges.

@@ -1,6 +1,7 @@
 #include "history/received_rows.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "history/purge_request.h"
 #include "history/table_groups.h"
@@ -27,11 +28,22 @@ bool has_partition(const proto::HistoryOperation& operation) {
   return !operation.partition_name().empty();
 }
 
+bool leaves_no_rows(const proto::HistoryOperation& operation) {
+  return !has_partition(operation) && operation.rows_after() == 0;
+}
+
 bool removes_all_rows(const proto::HistoryOperation& operation) {
   const std::string& commands = operation.operation();
-  return !has_partition(operation) &&
-         (operation.rows_after() == 0 || commands.contains("TRUNCATE") ||
-          commands.contains("RESTORE"));
+  return leaves_no_rows(operation) ||
+         (!has_partition(operation) &&
+          (commands.contains("TRUNCATE") || commands.contains("RESTORE")));
+}
+
+/// As a job does with its staging table before an exchange.
+bool reloads_table(const proto::HistoryOperation& operation) {
+  const std::string& commands = operation.operation();
+  return !has_partition(operation) && commands.contains("TRUNCATE") &&
+         (commands.contains("COPY") || commands.contains("INSERT"));
 }
 
 }  // namespace
@@ -49,6 +61,9 @@ std::vector<proto::RowTransfer> infer_row_removals(const proto::CommitDescriptio
 
 ReceivedRows::ReceivedRows(const HistoryState& state) : state_(state) {
   for (const proto::RowHolder& holder : state.index->row_holders()) {
+    for (const std::uint64_t id : holder.possible_source_table_ids())
+      add_possible_sources(TableId{holder.table_id()}, {TableId{id}});
+    if (holder.source_table_ids().empty() && holder.former_source_table_ids().empty()) continue;
     Content& content = contents_[{TableId{holder.table_id()}, ""}];
     for (const std::uint64_t id : holder.source_table_ids()) content.sources.insert(TableId{id});
     for (const std::uint64_t id : holder.former_source_table_ids())
@@ -59,15 +74,19 @@ ReceivedRows::ReceivedRows(const HistoryState& state) : state_(state) {
 
 void ReceivedRows::add_commit(const proto::HistoryCommit& commit) {
   lsn_ = Lsn{commit.lsn()};
-  if (commit.description().format_version() == 0) add_table_transfers(commit.description());
+  if (commit.description().format_version() == 0) add_release_3_commit(commit.description());
   for (const proto::RowTransfer& transfer : commit.description().row_transfers()) {
-    if (!transfer.is_partial()) add_transfer(transfer);
+    if (transfer.is_partial()) continue;
+    add_transfer(transfer);
+    transfer_possible_sources(transfer);
   }
   for (const proto::TransactionDescription& transaction : commit.description().transactions()) {
     for (const proto::HistoryOperation& operation : transaction.operations()) {
+      const TableId table{operation.table_id()};
+      if (operation.operation() == kPurgeCommand) possible_sources_.erase(table);
       if (operation.operation() != kRewriteCommand) continue;
-      const auto entry =
-          contents_.find({TableId{operation.table_id()}, operation.partition_name()});
+      if (!has_partition(operation)) end_possible_sources(table);
+      const auto entry = contents_.find({table, operation.partition_name()});
       if (entry != contents_.end()) entry->second.is_rewritten = true;
     }
   }
@@ -107,6 +126,93 @@ void ReceivedRows::add_transfer(const proto::RowTransfer& transfer) {
   set_sources(target, std::move(sources));
 }
 
+std::map<TableId, std::set<TableId>> ReceivedRows::infer_possible_sources(
+    const proto::CommitDescription& description) const {
+  const std::set<TableId> partitioned_tables = list_tables_where(description, has_partition);
+  const std::set<TableId> reloaded_tables = list_tables_where(description, reloads_table);
+  std::map<TableId, std::set<TableId>> received;
+  for (const proto::ContentTransfer& transfer : description.transfers()) {
+    const TableId source{transfer.source_table_id()};
+    const TableId target{transfer.target_table_id()};
+    const bool is_restore = transfer.has_source_lsn();
+    std::set<TableId> sources;
+    if (is_restore || !reloaded_tables.contains(source)) {
+      sources = received[source];
+      sources.merge(list_holders({source, ""}));
+      sources.merge(list_possible_sources(source, is_restore));
+      sources.erase(source);
+    }
+    // Otherwise the purge of a staging table would concern each table that it has ever loaded.
+    if (!is_restore &&
+        (partitioned_tables.contains(source) || !partitioned_tables.contains(target)))
+      sources.insert(source);
+    received[target].merge(sources);
+  }
+  for (const TableId table : list_tables_where(description, leaves_no_rows)) received.erase(table);
+  return received;
+}
+
+void ReceivedRows::add_release_3_commit(const proto::CommitDescription& description) {
+  std::map<TableId, std::set<TableId>> received = infer_possible_sources(description);
+  const std::set<TableId> partitioned_tables = list_tables_where(description, has_partition);
+  for (const proto::RowTransfer& removal : infer_row_removals(description)) {
+    const TableId table{removal.target().table_id()};
+    if (partitioned_tables.contains(table)) continue;
+    // A later restore can bring that content back.
+    add_possible_sources(table, list_holders({table, ""}));
+    end_possible_sources(table);
+  }
+  add_table_transfers(description);
+  for (auto& [table, sources] : received) {
+    for (const TableId certain_source : list_holders({table, ""})) sources.erase(certain_source);
+    add_possible_sources(table, sources);
+  }
+}
+
+void ReceivedRows::transfer_possible_sources(const proto::RowTransfer& transfer) {
+  const auto [source, source_partition] = decode_location(transfer.source());
+  const auto [target, target_partition] = decode_location(transfer.target());
+  const std::set<TableId> given = list_possible_sources(source, transfer.has_source_lsn());
+  const std::set<TableId> returned = list_possible_sources(target, false);
+  if (target_partition.empty()) end_possible_sources(target);
+  if (source_partition.empty() && !transfer.has_source_lsn()) end_possible_sources(source);
+  add_possible_sources(target, given);
+  if (transfer.is_exchange()) add_possible_sources(source, returned);
+}
+
+std::set<TableId> ReceivedRows::list_possible_sources(TableId table, bool includes_former) const {
+  std::set<TableId> sources;
+  const auto entry = possible_sources_.find(table);
+  if (entry == possible_sources_.end()) return sources;
+  for (const auto& [source, end_lsn] : entry->second) {
+    if (includes_former || end_lsn == kPresentLsn) sources.insert(source);
+  }
+  return sources;
+}
+
+void ReceivedRows::add_possible_sources(TableId table, const std::set<TableId>& sources) {
+  for (const TableId source : sources) {
+    if (source != table) possible_sources_[table][source] = kPresentLsn;
+  }
+}
+
+void ReceivedRows::end_possible_sources(TableId table) {
+  for (const TableId source : list_possible_sources(table, false))
+    possible_sources_[table][source] = lsn_;
+}
+
+std::map<TableId, Lsn> ReceivedRows::find_possible_receivers(
+    const std::set<TableId>& sources) const {
+  std::map<TableId, Lsn> receivers;
+  for (const auto& [table, end_lsns] : possible_sources_) {
+    for (const auto& [source, end_lsn] : end_lsns) {
+      if (sources.contains(source) && !sources.contains(table))
+        receivers[table] = std::max(receivers[table], end_lsn);
+    }
+  }
+  return receivers;
+}
+
 std::set<TableId> ReceivedRows::list_holders(const Location& location) const {
   const auto entry = contents_.find(location);
   std::set<TableId> holders =
@@ -143,15 +249,24 @@ bool ReceivedRows::has_pending_restore(TableId table) const {
 
 void ReceivedRows::encode_holders(const std::function<bool(TableId)>& is_dropped,
                                   proto::HistoryIndex& index) const {
-  index.clear_row_holders();
+  std::map<TableId, proto::RowHolder> holders;
   for (const auto& [location, content] : contents_) {
-    if (!location.second.empty() || is_dropped(location.first)) continue;
-    proto::RowHolder& holder = *index.add_row_holders();
-    holder.set_table_id(location.first.value);
+    if (!location.second.empty()) continue;
+    proto::RowHolder& holder = holders[location.first];
     for (const TableId source : content.sources) holder.add_source_table_ids(source.value);
     for (const TableId source : content.former_sources)
       holder.add_former_source_table_ids(source.value);
     holder.set_is_rewritten(content.is_rewritten);
+  }
+  for (const TableId table : possible_sources_ | std::views::keys) {
+    for (const TableId source : list_possible_sources(table, has_pending_restore(table)))
+      holders[table].add_possible_source_table_ids(source.value);
+  }
+  index.clear_row_holders();
+  for (auto& [table, holder] : holders) {
+    if (is_dropped(table)) continue;
+    holder.set_table_id(table.value);
+    *index.add_row_holders() = std::move(holder);
   }
 }
 

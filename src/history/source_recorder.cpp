@@ -1,5 +1,7 @@
 #include "history/source_recorder.h"
 
+#include <algorithm>
+
 #include "catalog/table_version.h"
 
 namespace fenceline {
@@ -18,10 +20,12 @@ Task<Result<SharedBytes>> SourceRecorder::load_object(ObjectReference object) {
 
 void SourceRecorder::record_page(const PartitionPage& page) {
   for (const PartitionView& partition : page.list_views()) {
-    for (const TableId table : partition.content.list_source_tables()) {
-      source_tables_.insert(table);
-      if (purged_tables_.contains(table)) stale_partitions_.emplace(partition.name);
-    }
+    const std::vector<TableId> tables = partition.content.list_source_tables();
+    source_tables_.insert(tables.begin(), tables.end());
+    const auto is_purged = [&](TableId table) { return purged_tables_.contains(table); };
+    if (std::ranges::none_of(tables, is_purged)) continue;
+    stale_partitions_.emplace(partition.name);
+    if (!std::ranges::all_of(tables, is_purged)) returned_partitions_.emplace(partition.name);
   }
 }
 

@@ -25,6 +25,8 @@ class SourceRecorder {
   const std::set<TableId>& get_source_tables() const { return source_tables_; }
   /// The names of the partitions that have one of `purged_tables` as a source.
   const std::set<std::string>& get_stale_partitions() const { return stale_partitions_; }
+  /// Those of them that also have another source.
+  const std::set<std::string>& get_returned_partitions() const { return returned_partitions_; }
 
  private:
   Task<Result<SharedBytes>> load_object(ObjectReference object);
@@ -34,6 +36,7 @@ class SourceRecorder {
   const std::set<TableId>& purged_tables_;
   std::set<TableId> source_tables_;
   std::set<std::string> stale_partitions_;
+  std::set<std::string> returned_partitions_;
 };
 
 }  // namespace fenceline

@@ -74,6 +74,14 @@ Task<Result<bool>> RowChanges::choose_pending_rows() {
       (version_.definition->primary_key.empty() && may_delete_)) {
     co_return false;
   }
+  // Pending rows do not tell a DELETE and a later INSERT from an UPDATE, and only the former ends
+  // `PartitionContent::source_tables`.
+  const auto empties_received_content = [&](const auto& deletion) {
+    const ContentView content = version_.partitions.get_view(deletion.first).content;
+    return !content.source_tables.empty() && deletion.second.size() == content.row_count;
+  };
+  if (buffer_->partitions.empty() && std::ranges::any_of(deleted_rows_, empties_received_content))
+    co_return false;
   TableAccess& tables = transaction_.get_tables();
   RowLocker& locker = transaction_.get_row_locker();
   const bool is_small = row_count <= kMaxKeyLockCount && buffer_->get_size() <= kMaxKeyChangeSize;

@@ -40,11 +40,22 @@ def expire_history(cluster):
     restart_with_retention(cluster, "168h")
 
 
-def erase_customers(cluster, writer):
-    writer.execute("VACUUM FULL customers")
+def purge_customers(cluster, writer):
     writer.execute("ALTER TABLE customers PURGE HISTORY")
     wait_until(lambda: count_erased_purges(cluster, "candidate-1"))
     assert not find_stored_secrets(Backup(cluster, "database"))
+
+
+def erase_customers(cluster, writer):
+    writer.execute("VACUUM FULL customers")
+    purge_customers(cluster, writer)
+
+
+def replace_row_groups(writer, table):
+    """Keeps the bounds of the block. Returns the LSN of the last commit."""
+    for prefix in ("0001", "1500", "2500"):
+        lsn = commit_script(writer, f"UPDATE {table} SET balance = 1 WHERE email LIKE '{prefix}%'")
+    return lsn
 
 
 def count_rows(connection, table, lsn):
@@ -62,9 +73,7 @@ def test_purge_rewrites_a_table_that_has_received_a_deleted_value(
     with cluster.connect() as writer:
         for script in (LOAD, DELETE, statement):
             writer.execute(script)
-        # These replace each row group, and keep the bounds of the block.
-        for prefix in ("0001", "1500", "2500"):
-            writer.execute(f"UPDATE {receiver} SET balance = 1 WHERE email LIKE '{prefix}%'")
+        replace_row_groups(writer, receiver)
     if is_expired:
         expire_history(cluster)
     with cluster.connect() as writer:
@@ -142,11 +151,7 @@ def test_purge_rewrites_a_partition_that_has_received_a_deleted_value_before_the
 def detach_deleted_value(writer):
     for script in (LOAD, DELETE, TRANSFERS["detach"][0]):
         writer.execute(script)
-    for prefix in ("0001", "1500", "2500"):
-        lsn = commit_script(
-            writer, f"UPDATE customers_1 SET balance = 1 WHERE email LIKE '{prefix}%'"
-        )
-    return lsn
+    return replace_row_groups(writer, "customers_1")
 
 
 @pytest.mark.parametrize("is_expired", [False, True], ids=["retained", "expired"])
@@ -289,8 +294,7 @@ def test_purge_rewrites_received_files_that_move_meanwhile(start_cluster, change
     cluster = start_cluster(*OPTIONS, replicas=0)
     with ThreadPoolExecutor() as pool, cluster.connect() as writer, cluster.connect() as job:
         move_deleted_value(writer)
-        for prefix in ("0001", "1500", "2500"):
-            writer.execute(f"UPDATE archive SET balance = 1 WHERE email LIKE '{prefix}%'")
+        replace_row_groups(writer, "archive")
         job.execute(f"BEGIN; {change}")
         erasure = pool.submit(erase_customers, cluster, writer)
         with cluster.connect() as observer:
@@ -398,9 +402,6 @@ def test_purge_rewrites_the_received_files_of_an_included_parent(start_cluster):
         erase_customers(cluster, writer)
 
 
-@pytest.mark.xfail(
-    reason="P804: a change of all rows clears the source tables", strict=True, raises=AssertionError
-)
 def test_purge_without_a_history_rewrites_a_fully_updated_receiver(start_cluster):
     cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
     with cluster.connect() as writer:
@@ -412,3 +413,66 @@ def test_purge_without_a_history_rewrites_a_fully_updated_receiver(start_cluster
         ):
             writer.execute(script)
         erase_customers(cluster, writer)
+
+
+def test_purge_rewrites_files_that_have_returned_to_its_table(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with cluster.connect() as writer:
+        exchange = EXCHANGE.format("customers")
+        for script in (LOAD, DELETE, exchange, "VACUUM FULL customers", exchange):
+            writer.execute(script)
+        purge_customers(cluster, writer)
+        assert writer.execute("SELECT count(*) FROM customers").fetchone() == (3000,)
+
+
+def wait_for_lock_waiter(connection, table):
+    query = "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = %s::regclass"
+    wait_until(lambda: connection.execute(query, [table]).fetchone())
+
+
+def test_purge_rewrites_a_receiver_that_is_restored_meanwhile(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    with ThreadPoolExecutor() as pool, cluster.connect() as writer:
+        with cluster.connect() as job, cluster.connect() as restorer:
+            lsn = detach_deleted_value(writer)
+            writer.execute(
+                """CREATE TABLE customers_2 PARTITION OF customers FOR VALUES IN (2);
+                INSERT INTO customers VALUES ('new', 2, 0);
+                ALTER TABLE customers DETACH PARTITION customers_2"""
+            )
+            # The purge rewrites the receivers in the order of their creation.
+            job.execute("BEGIN; LOCK TABLE customers_2")
+            erasure = pool.submit(erase_customers, cluster, writer)
+            wait_for_lock_waiter(restorer, "customers_2")
+            restorer.execute(f"RESTORE TABLE customers_1 FOR SYSTEM_VERSION AS OF {lsn}")
+            job.execute("COMMIT")
+            erasure.result()
+
+
+@pytest.mark.emulator
+def test_purge_rewrites_files_that_pass_through_an_empty_table(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    exchange = EXCHANGE.format("archive")
+    purge = "ALTER TABLE {} PURGE HISTORY"
+    with ThreadPoolExecutor() as pool, cluster.connect() as writer, cluster.connect() as other:
+        with cluster.connect() as job, cluster.connect() as observer:
+            move_deleted_value(writer)
+            replace_row_groups(writer, "archive")
+            writer.execute("CREATE TABLE other (id int)")
+            writer.execute("VACUUM FULL customers")
+            # The second purge has taken its snapshot, and makes its plan only after the first.
+            hold = cluster.store.add_fault("hold_before", method="GET", key="*.table")
+            first_purge = pool.submit(other.execute, purge.format("other"))
+            wait_until(lambda: cluster.store.get_fault(hold)["held"])
+            second_purge = pool.submit(writer.execute, purge.format("customers"))
+            query = "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query = %s"
+            wait_until(lambda: observer.execute(query, [purge.format("customers")]).fetchone())
+            job.execute(exchange)
+            job.execute(f"BEGIN; {exchange}")
+            cluster.store.remove_fault(hold)
+            first_purge.result()
+            wait_for_lock_waiter(observer, "staging")
+            job.execute("COMMIT")
+            second_purge.result()
+    wait_until(lambda: count_erased_purges(cluster, "candidate-1") == 2)
+    assert not find_stored_secrets(Backup(cluster, "database"))

@@ -172,13 +172,13 @@ Task<Status> execute(Environment& environment, const RestoreTable& statement) {
 }
 
 Task<Status> execute(Environment& environment, const PurgeHistory& statement) {
-  CO_RETURN_IF_ERROR(co_await purge_history(environment, statement, false));
+  CO_RETURN_IF_ERROR(co_await purge_history(environment, statement, Lsn{UINT64_MAX}));
   co_return Status();
 }
 
 Task<Result<std::vector<StalePartition>>> purge_history(Environment& environment,
                                                         const PurgeHistory& statement,
-                                                        bool stops_at_stale_partitions) {
+                                                        std::optional<Lsn> rewritten_lsn) {
   StatementContext& context = environment.context;
   if (!context.authorization->is_superuser)
     co_return make_error(ErrorCode::kInsufficientPrivilege, "must be superuser to purge history");
@@ -196,7 +196,7 @@ Task<Result<std::vector<StalePartition>>> purge_history(Environment& environment
     if (!table->version->definition->is_table())
       co_return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", statement.name);
   }
-  PurgeRequest request{.stops_at_stale_partitions = stops_at_stale_partitions};
+  PurgeRequest request{.rewritten_lsn = rewritten_lsn};
   for (const std::string& schema : list_candidate_schemas(context, statement.name)) {
     const QualifiedName name{schema, statement.name.name};
     if (!is_system_schema(schema) && !std::ranges::contains(request.names, name))
@@ -204,7 +204,7 @@ Task<Result<std::vector<StalePartition>>> purge_history(Environment& environment
   }
   request.describe_purge = [recorder = environment.get_transaction().get_recorder(),
                             table](const QualifiedName& name) {
-    return recorder.describe_command("PURGE HISTORY", name, table);
+    return recorder.describe_command(kPurgeCommand, name, table);
   };
   Result<PurgeReport> report = make_undefined_table_error(statement.name);
   if (!request.names.empty())

@@ -5,10 +5,10 @@
 
 namespace fenceline::ddl {
 
-/// Executes `statement`. With `stops_at_stale_partitions`, it instead returns the partitions that
-/// must be rewritten first, if there are any.
+/// Executes `statement`, or else returns the partitions that must be rewritten first. See
+/// `PurgeRequest::rewritten_lsn`.
 Task<Result<std::vector<StalePartition>>> purge_history(Environment& environment,
                                                         const PurgeHistory& statement,
-                                                        bool stops_at_stale_partitions);
+                                                        std::optional<Lsn> rewritten_lsn);
 
 }  // namespace fenceline::ddl

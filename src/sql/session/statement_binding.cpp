@@ -168,7 +168,7 @@ Task<Result<CommandResult>> execute_ddl(SessionState& session, const ddl::Statem
   environment.is_in_block = is_in_block;
   if (const auto* purge = std::get_if<ddl::PurgeHistory>(&statement)) {
     CO_ASSIGN_OR_RETURN(const std::vector<StalePartition> stale_partitions,
-                        co_await ddl::purge_history(environment, *purge, !rewrites.is_complete));
+                        co_await ddl::purge_history(environment, *purge, rewrites.rewritten_lsn));
     writer.reset();
     if (!stale_partitions.empty()) {
       CO_ASSIGN_OR_RETURN(rewrites, co_await rewrite_partitions(session, environment.context,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "catalog/catalog.h"
 #include "history/purge_request.h"
 #include "maintenance/merged_segment_drop.h"
 #include "sql/ddl/ddl_execution.h"
@@ -67,7 +68,7 @@ Task<Status> rewrite_next_partition(std::optional<EncodedKey>& next_bound, Trans
 std::unexpected<Error> make_conflict_error(const StalePartition& partition) {
   return make_error(ErrorCode::kSerializationFailure,
                     "table \"{}\" was renamed or dropped; retry the statement",
-                    partition.table_name.name);
+                    partition.table.name.name);
 }
 
 /// An absent partition counts as an empty one.
@@ -79,10 +80,10 @@ Checksum compute_content_identity(const PartitionMap& partitions, std::string_vi
 Task<Status> rewrite_stale_partition(const StalePartition& partition, Checksum expected_identity,
                                      PurgeRewrites& rewrites, Transaction& transaction,
                                      const TableState& table) {
-  if (table.entry.id != partition.table) co_return make_conflict_error(partition);
+  if (table.entry.id != partition.table.id) co_return make_conflict_error(partition);
   const PartitionMap& partitions = table.version->partitions;
   if (compute_content_identity(partitions, partition.name) != expected_identity)
-    rewrites.is_complete = false;
+    rewrites.rewritten_lsn.reset();
   const std::optional<std::size_t> index = partitions.find_by_name(partition.name);
   if (!index || partitions.get_view(*index).content.is_empty()) co_return Status();
   TableEditor editor(transaction, table);
@@ -103,20 +104,18 @@ Task<Result<PurgeRewrites>> rewrite_partitions(SessionState& session, StatementC
                          "round_count={}; retry the statement",
                          kMaxRoundCount);
   }
-  PurgeRewrites rewrites{previous.round_count + 1, true};
+  PurgeRewrites rewrites{previous.round_count + 1, context.snapshot->get_lsn()};
   std::vector<Checksum> identities;
   for (const StalePartition& partition : partitions) {
-    Checksum& identity = identities.emplace_back();
-    const TableEntry* entry = context.snapshot->find_table(partition.table);
-    if (entry == nullptr) continue;
-    CO_ASSIGN_OR_RETURN(const auto version, co_await load_version(context, *entry));
-    identity = compute_content_identity(version->partitions, partition.name);
+    CO_ASSIGN_OR_RETURN(const auto version, co_await context.catalog->load_table(
+                                                partition.table, context.interruption.get()));
+    identities.push_back(compute_content_identity(version->partitions, partition.name));
   }
   // A pinned snapshot would defer garbage collection during the rewrites.
   context = {};
   for (std::size_t index = 0; index < partitions.size(); ++index) {
     const StalePartition& partition = partitions[index];
-    const TableName name{partition.table_name.schema, partition.table_name.name};
+    const TableName name{partition.table.name.schema, partition.table.name.name};
     const TableRewrite rewrite = std::bind_front(rewrite_stale_partition, std::cref(partition),
                                                  identities[index], std::ref(rewrites));
     const Status status = co_await commit_rewrite(session, name, rewrite);

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "common/identifiers.h"
 #include "common/result.h"
 #include "common/task.h"
 #include "sql/query/table_name.h"
@@ -16,9 +18,10 @@ struct StatementContext;
 /// The calls of `rewrite_partitions` for one purge.
 struct PurgeRewrites {
   int round_count = 0;
-  /// False if a partition of the last call had another content than before the plan. The former one
-  /// can have moved to another table, so the purge must name the partitions again.
-  bool is_complete = false;
+  /// See `PurgeRequest::rewritten_lsn`. Absent if a partition of the last call had another content
+  /// than in the plan. That can have moved to another table, so the purge must name the partitions
+  /// again.
+  std::optional<Lsn> rewritten_lsn;
 };
 
 /// Runs VACUUM FULL on `tables` or, without any, on all that the user owns. Afterwards their

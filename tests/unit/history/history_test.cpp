@@ -3,8 +3,10 @@
 #include <bit>
 #include <random>
 
+#include "block_storage/manifest.h"
 #include "catalog/catalog_snapshot.h"
 #include "catalog/merged_segment.h"
+#include "catalog/table_version.h"
 #include "common/concurrency.h"
 #include "history/history_segment.h"
 #include "history/history_step.h"
@@ -311,6 +313,99 @@ TEST_F(HistoryLog, a_purge_takes_an_unused_tree_without_the_children_that_anothe
   const auto deferred = decode_garbage(step.update.index().purges(0).unlinked_objects());
   ASSERT_EQ(deferred.size(), 1);
   EXPECT_EQ(deferred[0].object.id, needed_leaf);
+}
+
+/// Tables 1 and 2 have partitions, and 3 is their staging table.
+class ExchangesOfRelease3 : public HistoryLog {
+ protected:
+  static constexpr TableId kStaging{3};
+
+  ExchangesOfRelease3() {
+    for (const TableId table : {TableId{1}, TableId{2}, kStaging}) commit_table(table);
+  }
+
+  static std::string get_partition_name(TableId table) { return table == kStaging ? "" : "p1"; }
+
+  /// Gives `table` a version with new rows.
+  void commit_table(TableId table) {
+    const auto definition = std::make_shared<TableDefinition>();
+    definition->columns.push_back({.id = ColumnId{1}, .name = "id", .type = {TypeId::kText}});
+    if (table != kStaging) {
+      definition->partition_method = PartitionMethod::kRange;
+      definition->partition_column = ColumnId{1};
+    }
+    const TransactionId transaction{Epoch{1}, log_.next_slot};
+    const StoredObject manifest =
+        make_stored_object({transaction, 0, ObjectKind::kManifest}, encode_manifest({}, {}));
+    Partition partition{get_partition_name(table)};
+    partition.content.append_manifest({.object = manifest.reference, .row_count = 1});
+    TableVersion version{definition, {}, {}, table};
+    version.partitions.add_partition(partition);
+    const StoredObject object = make_stored_object({transaction, 1, ObjectKind::kTableVersion},
+                                                   encode_table_version(version));
+    store_.put_object(manifest);
+    store_.put_object(object);
+    commit_version(table, object.reference);
+  }
+
+  void exchange_partition(TableId table, std::string_view commands = "ALTER TABLE") {
+    proto::TransactionDescription& transaction = *description_.add_transactions();
+    for (const TableId id : {table, kStaging}) {
+      proto::HistoryOperation& operation = *transaction.add_operations();
+      operation.set_table_id(id.value);
+      operation.set_partition_name(get_partition_name(id));
+      operation.set_operation(commands);
+      operation.set_rows_after(1);
+    }
+    add_transfer(table.value, kStaging.value);
+    add_transfer(kStaging.value, table.value);
+    commit_table(table);
+  }
+
+  void expire_history() {
+    expire_versions({}, {});
+    release_commits();
+  }
+
+  Result<PurgePlan> plan_table_purge(const std::string& name) {
+    const std::vector<QualifiedName> names{{"public", name}};
+    return run_to_completion(plan_purge(make_reader(), names));
+  }
+
+  static std::set<TableId> list_stale_tables(const PurgePlan& plan) {
+    std::set<TableId> tables;
+    for (const StalePartition& partition : plan.report.stale_partitions)
+      tables.insert(partition.table.id);
+    return tables;
+  }
+};
+
+TEST_F(ExchangesOfRelease3, a_purge_rewrites_a_possible_receiver_without_partitions_once) {
+  exchange_partition(TableId{1}, "ALTER TABLE, COPY, TRUNCATE TABLE");
+  expire_history();
+  const PurgePlan plan = plan_table_purge("lines_1").value();
+  EXPECT_THAT(list_stale_tables(plan), testing::ElementsAre(kStaging));
+  apply_step(plan.step);
+  EXPECT_THAT(list_stale_tables(plan_table_purge("lines_1").value()), testing::IsEmpty());
+}
+
+TEST_F(ExchangesOfRelease3, a_purge_awaits_that_of_a_possible_receiver_with_partitions) {
+  exchange_partition(TableId{1});
+  exchange_partition(TableId{2});
+  expire_history();
+  const Result<PurgePlan> refused = plan_table_purge("lines_1");
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::kObjectNotInPrerequisiteState);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("PURGE HISTORY on \"lines_2\""));
+  apply_step(plan_table_purge("lines_2").value().step);
+  EXPECT_TRUE(plan_table_purge("lines_1"));
+}
+
+TEST_F(ExchangesOfRelease3, a_purge_rewrites_a_possible_receiver_whose_purge_would_await_it) {
+  for (const TableId table : {TableId{1}, TableId{2}, TableId{1}}) exchange_partition(table);
+  expire_history();
+  EXPECT_THAT(list_stale_tables(plan_table_purge("lines_1").value()),
+              testing::Contains(TableId{2}));
 }
 
 TEST_F(HistoryLog, rejects_a_segment_with_any_changed_byte) {
