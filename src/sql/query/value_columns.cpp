@@ -33,6 +33,8 @@ std::vector<const Token*> list_from_items(std::string_view query, std::span<cons
       ++cursor.position;
     } else if (cursor.matches("distinct") && cursor.matches("from", 1)) {
       ++cursor.position;
+    } else if (is_item && cursor.matches("with")) {
+      clauses.back() = Clause::kNone;
     } else if (cursor.matches("select")) {
       clauses.back() = Clause::kSelect;
     } else if (clauses.back() == Clause::kSelect && cursor.matches("from")) {
@@ -50,7 +52,6 @@ std::vector<const Token*> list_from_items(std::string_view query, std::span<cons
 
 std::string add_former_column_aliases(std::string_view query) {
   const std::vector<Token> tokens = read_tokens(query).value_or(std::vector<Token>());
-  if (!std::ranges::contains(tokens, "value", decode_name)) return std::string(query);
   // By offset.
   std::map<std::size_t, std::string, std::greater<>> insertions;
   TokenCursor cursor(query, tokens);

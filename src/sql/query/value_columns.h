@@ -6,8 +6,8 @@
 namespace fenceline {
 
 /// In a view of release 3, the column of a JSON expansion in FROM has the name of its item, and
-/// elsewhere it is named `value`. Returns the `query` of a view with that name as a column alias,
-/// if it uses the name `value`. Later views already have a column alias there.
+/// elsewhere it is named `value`. Returns the `query` of a view with that name as a column alias.
+/// Later views already have a column alias there.
 std::string add_former_column_aliases(std::string_view query);
 
 }  // namespace fenceline
