@@ -457,7 +457,6 @@ def test_read_after_a_write_for_no_later_row_is_answered(connections, statement,
         "SELECT (SELECT nextval('n') WHERE g = 2), currval('n') FROM ids",
         "SELECT currval('n'), (SELECT nextval('n')) FROM ids LIMIT 2",
         "SELECT * FROM (SELECT nextval('n'), (SELECT currval('n')) FROM ids LIMIT 1) q",
-        "SELECT * FROM (VALUES (0, nextval('n')), ((SELECT currval('n')), 0)) q",
         """INSERT INTO invoices SELECT g + 5, currval('n') FROM ids
         RETURNING CASE id WHEN 6 THEN nextval('n') END, (SELECT 1 WHERE id > 0)""",
     ],
@@ -647,3 +646,42 @@ def test_correlated_with_query_runs_once_for_each_outer_row(connections, subquer
         f"""CREATE SEQUENCE s; SELECT ({subquery}) FROM unnest(ARRAY[0, 1, 1]) n;
         SELECT currval('s')""",
     )
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "((SELECT nextval('n'))), ((SELECT nextval('n'))), ((SELECT nextval('n') + 10))",
+        "(nextval('n')), (1 + (SELECT nextval('n')))",
+        "((SELECT setval('n', 50))), ((SELECT nextval('n')))",
+        "((SELECT currval('n'))), ((SELECT currval('n') FROM settings))",
+        "(0), (CASE WHEN random() < 0 THEN (SELECT nextval('n')) END), (nextval('n'))",
+    ],
+)
+def test_subqueries_of_values_follow_their_rows(connections, rows):
+    insertion = f"INSERT INTO invoices (number) VALUES {rows}"
+    compare_script(connections, f"{INVOICE_SETUP}; {insertion}; TABLE invoices ORDER BY id")
+
+
+def test_subquery_of_values_reads_the_write_of_an_earlier_row(connections):
+    query = "SELECT * FROM (VALUES (0, nextval('n')), ((SELECT currval('n')), 0)) q"
+    compare_script(connections, f"{INVOICE_SETUP}; {query}")
+
+
+@pytest.mark.parametrize("source", ["", "FROM settings"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        """INSERT INTO invoices (number) VALUES ((SELECT nextval('n') {0})),
+        ((SELECT nextval('n') {0})) RETURNING currval('n')""",
+        "SELECT v, nextval('n') FROM (VALUES (0), ((SELECT lastval() {0}))) q (v)",
+        "SELECT v, nextval('n') FROM (VALUES (0), ((SELECT currval('n') {0}))) q (v)",
+        "SELECT v, currval('n') FROM (VALUES (0), ((SELECT nextval('n') {0}))) q (v)",
+        "SELECT * FROM (VALUES ((SELECT nextval('n') {0})), ((SELECT currval('n') FROM settings))) q",
+    ],
+)
+def test_subquery_of_values_that_runs_out_of_order_is_refused(connections, statement, source):
+    connection = connections[0]
+    connection.execute(INVOICE_SETUP)
+    with expect_error("0A000"):
+        connection.execute(statement.format(source))

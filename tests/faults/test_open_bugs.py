@@ -58,9 +58,12 @@ DIFFERENT_SCRIPTS = {
     "P906": """CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, number bigint);
         INSERT INTO t VALUES (2); INSERT INTO t VALUES (1), (2) ON CONFLICT (id)
         DO UPDATE SET number = (SELECT nextval('s') + excluded.id); SELECT currval('s')""",
-    "Z803": """CREATE SEQUENCE s; CREATE TABLE t (number bigint);
-        INSERT INTO t VALUES ((SELECT nextval('s'))), ((SELECT nextval('s')))
-        RETURNING currval('s')""",
+    "P352": """CREATE TABLE parents (id bigint PRIMARY KEY);
+        CREATE TABLE children (id int CONSTRAINT parent REFERENCES parents DEFERRABLE);
+        SET CONSTRAINTS parent DEFERRED; ALTER TABLE children ALTER id TYPE bigint;
+        INSERT INTO children VALUES (1) RETURNING id""",
+    "Z803": """CREATE SEQUENCE s; CREATE TABLE t AS SELECT 1 AS id;
+        VALUES ((SELECT nextval('s') FROM t)), ((SELECT nextval('s') FROM t))""",
     "Z501": """CREATE TABLE documents (body jsonb); INSERT INTO documents VALUES ('[1]'), ('{}');
         SELECT count(*) FROM documents CROSS JOIN jsonb_array_elements_text(body) e
         RIGHT JOIN generate_series(1, 2) n ON n::text = e WHERE jsonb_typeof(body) = 'array'""",

@@ -35,6 +35,7 @@ PrintedQuery print_values(const BoundQuery& query, bool is_order_used, Printer& 
   const bool numbers_rows = is_order_used && row_count > 1;
   PrintedQuery result;
   std::vector<std::string> rows(is_columnar ? 0 : row_count);
+  inline_subqueries_of_values(query, printer.row_subqueries);
   // The order of printing gives the sequence calls their ranks.
   std::vector<std::vector<TypedSql>> columns(query.column_count + 1);
   for (const std::span<const Bound> row : query.rows) {

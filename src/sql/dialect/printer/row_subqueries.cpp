@@ -1,6 +1,7 @@
 #include "sql/dialect/printer/row_subqueries.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "sql/dialect/binder/call_effects.h"
@@ -26,8 +27,8 @@ bool only_reads_sequences(Bound node) {
   return !is_other_call && std::ranges::all_of(node->arguments, only_reads_sequences);
 }
 
-/// Whether the subquery `node` has the value of its output, which only reads sequences.
-bool can_inline(const BoundExpression& node) {
+/// Whether the subquery `node` has the value of its output.
+bool has_only_output(const BoundExpression& node) {
   const BoundQuery& query = *node.subquery;
   if (node.kind != kSubquery || !node.arguments.empty() || query.form != QueryForm::kSelect ||
       query.is_correlated() || !query.with.empty() || !query.from.empty() ||
@@ -35,8 +36,20 @@ bool can_inline(const BoundExpression& node) {
       query.limit != nullptr || query.offset != nullptr)
     return false;
   const Bound output = query.outputs[0].expression;
-  return !output->flags.has_subquery && !output->flags.has_window_call &&
-         !output->flags.has_unnest && only_reads_sequences(output);
+  return !output->flags.has_subquery && !output->flags.has_window_call && !output->flags.has_unnest;
+}
+
+/// The same for an output that only reads sequences.
+bool can_inline(const BoundExpression& node) {
+  return has_only_output(node) && only_reads_sequences(node.subquery->outputs[0].expression);
+}
+
+void inline_subqueries_of_cell(Bound node, RowSubqueries& subqueries) {
+  if (node == nullptr || !node->flags.is_volatile) return;
+  if (node->subquery != nullptr && has_only_output(*node) &&
+      (can_inline(*node) || has_effect(node, EffectKind::kSequence)))
+    subqueries[node->subquery].is_inlined = true;
+  for (const Bound argument : node->arguments) inline_subqueries_of_cell(argument, subqueries);
 }
 
 /// Visits the expressions of a row in the order of their evaluation. Each `writes` has the calls of
@@ -135,6 +148,13 @@ class SubqueryFinder {
 
 RowSubqueries find_row_subqueries(const BoundStatement& statement) {
   return SubqueryFinder().find_subqueries(statement);
+}
+
+void inline_subqueries_of_values(const BoundQuery& values, RowSubqueries& subqueries) {
+  // PostgreSQL keeps the value of such a subquery for all outer rows.
+  if (values.rows.size() < 2 || values.is_correlated()) return;
+  for (const Bound cell : values.rows | std::views::join)
+    inline_subqueries_of_cell(cell, subqueries);
 }
 
 }  // namespace fenceline::dialect

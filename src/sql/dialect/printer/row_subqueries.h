@@ -23,4 +23,8 @@ using RowSubqueries = std::map<const BoundQuery*, RowSubquery>;
 /// same for all rows, or `SequenceCalls` refuses the statement.
 RowSubqueries find_row_subqueries(const BoundStatement& statement);
 
+/// DuckDB runs the subqueries of all rows of `values` before the first row, in any order. Each cell
+/// is evaluated only once, so this inlines the subqueries without FROM that have sequence calls.
+void inline_subqueries_of_values(const BoundQuery& values, RowSubqueries& subqueries);
+
 }  // namespace fenceline::dialect

@@ -140,8 +140,28 @@ void report_writes(duckdb::unique_ptr<LogicalOperator>& input, std::size_t row_c
       });
 }
 
+/// Reports each write of `plan` as reordered before it runs.
+void report_all_writes(LogicalOperator& plan) {
+  if (plan.children.empty()) return;
+  for (const auto& child : plan.children) report_all_writes(*child);
+  CallSet calls;
+  has_own_expression(plan, std::bind_front(&CallSet::add_node, &calls));
+  report_writes(plan.children[0], 1, std::move(calls.writes));
+}
+
+/// The subqueries of all rows of VALUES are joined into its input, in any order. They precede the
+/// calls of the cells, and the `later_calls` for the first row.
+void report_subqueries_of_values(duckdb::LogicalExpressionGet& values, CallSet later_calls) {
+  if (values.expressions.size() < 2) return;
+  report_all_writes(*values.children[0]);
+  if (!has_expression(*values.children[0], is_sequence_read)) return;
+  has_own_expression(values, std::bind_front(&CallSet::add_node, &later_calls));
+  report_writes(values.children[0], 1, std::move(later_calls.writes));
+}
+
 /// The calls in the second and later rows of VALUES precede the `later_calls` for the first row.
 void report_writes_of_values(duckdb::LogicalExpressionGet& values, const CallSet& later_calls) {
+  report_subqueries_of_values(values, later_calls);
   CallSet calls;
   for (const auto& cell : values.expressions | std::views::drop(1) | std::views::join)
     contains_expression(*cell, std::bind_front(&CallSet::add_node, &calls));
