@@ -53,11 +53,19 @@ def test_restored_sequence_follows_a_block_that_another_session_has_reserved(ses
     assert min(take_values(other)) > block_end
 
 
-@pytest.mark.xfail(reason="Z502: setval hides the values", raises=AssertionError, strict=True)
-def test_restored_sequence_follows_the_values_before_a_backward_setval(sessions):
+@pytest.mark.parametrize(
+    "calls",
+    [
+        "setval('t_id_seq', 1)",
+        "setval('t_id_seq', 1), nextval('t_id_seq'), setval('t_id_seq', 1), nextval('t_id_seq')",
+        "setval('t_id_seq', 2147483647), setval('t_id_seq', 1)",
+    ],
+    ids=["once", "twice", "after_the_limit"],
+)
+def test_restored_sequence_follows_the_values_before_a_backward_setval(sessions, calls):
     restorer, other = sessions
     values = take_values(other)
-    other.execute("SELECT setval('t_id_seq', 1)")
+    other.execute(f"SELECT {calls}")
     restorer.execute("COMMIT")
     assert min(take_values(other)) > max(values)
 
@@ -70,6 +78,14 @@ def test_commit_fails_if_both_sessions_have_taken_a_value(sessions):
     with expect_error("40001"):
         restorer.execute("COMMIT")
     assert min(take_values(other)) > max(values)
+
+
+def test_commit_fails_if_another_session_has_rewound_a_value_that_both_have_taken(sessions):
+    restorer, other = sessions
+    assert take_values(restorer, 1)[0] in take_values(other)
+    other.execute("SELECT setval('t_id_seq', 1)")
+    with expect_error("40001"):
+        restorer.execute("COMMIT")
 
 
 def test_transaction_can_use_its_restored_sequence(sessions):

@@ -335,14 +335,22 @@ def test_restore_ignores_isolated_rows_near_the_limit(writer, type_name, increme
             assert fetch_value(writer, INSERT.format(table)) == next_id
 
 
-@pytest.mark.xfail(
-    reason="Z704: no committed definition names that counter", raises=AssertionError, strict=True
+@pytest.mark.parametrize(
+    "replacement",
+    [
+        "ALTER SEQUENCE notes_id_seq RESTART",
+        "SELECT setval('notes_id_seq', 5); ALTER SEQUENCE notes_id_seq RESTART",
+        "TRUNCATE notes RESTART IDENTITY",
+        "DROP TABLE notes",
+    ],
 )
-def test_restore_skips_the_values_between_two_restarts_of_an_earlier_transaction(writer):
+def test_restore_skips_the_values_between_two_restarts_of_an_earlier_transaction(
+    writer, replacement
+):
     past = commit(writer, f"CREATE TABLE notes (id serial); {INSERT.format('notes')}")
     writer.execute(
-        f"""ALTER SEQUENCE notes_id_seq RESTART 1000; {INSERT.format("notes")};
-        ALTER SEQUENCE notes_id_seq RESTART"""
+        f"ALTER SEQUENCE notes_id_seq RESTART 1000; {INSERT.format('notes')}; {replacement}"
     )
-    writer.execute(f"RESTORE TABLE notes {past}")
-    assert fetch_value(writer, INSERT.format("notes")) > 1000
+    writer.execute(f"RESTORE TABLE notes {past} INTO clone; RESTORE TABLE notes {past}")
+    for table in ("notes", "clone"):
+        assert fetch_value(writer, INSERT.format(table)) > 1000

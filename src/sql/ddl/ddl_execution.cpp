@@ -19,10 +19,12 @@ namespace {
 Task<Status> execute_restore(Environment& environment, const RestoreTable& statement) {
   Transaction& transaction = environment.get_transaction();
   const std::set<std::string> earlier_ids = list_counter_ids(transaction);
+  SequenceAllocator& allocator = *environment.context.sequences->find_allocator();
+  const auto counters = environment.context.sequences->get_replaced_counters();
+  counters->restored_counters.begin_restore(allocator);
   CO_RETURN_IF_ERROR(co_await execute(environment, statement));
-  const SessionSequences& sequences = *environment.context.sequences;
-  co_return sequences.get_replaced_counters()->restored_counters.record_restore(
-      transaction, *sequences.find_allocator(), *environment.context.catalog, earlier_ids);
+  co_return counters->restored_counters.record_restore(transaction, allocator,
+                                                       *environment.context.catalog, earlier_ids);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "history/history_service.h"
 #include "log/log_format.h"
 #include "sql/dialect/check_constraints.h"
+#include "sql/query/discarded_counters.h"
 #include "sql/query/lexer.h"
 #include "sql/query/name_resolution.h"
 #include "sql/query/replaced_counters.h"
@@ -163,6 +164,18 @@ Task<Result<SequenceHistory>> SequenceHistory::load_changes(const StatementConte
   co_return history;
 }
 
+void SequenceHistory::add_discarded_counters(
+    TableId id, SequenceDefinition sequence,
+    std::map<std::string, SequenceDefinition>& counters) const {
+  const std::string prefix = make_discarded_counter_prefix(id);
+  for (auto entry = former_positions_.lower_bound(prefix);
+       entry != former_positions_.end() && entry->first.starts_with(prefix); ++entry) {
+    sequence.counter_id = entry->first.substr(prefix.size());
+    sequence.first_value = entry->second.position.value;
+    counters.emplace(sequence.counter_id, sequence);
+  }
+}
+
 Task<Result<std::map<std::string, SequenceDefinition>>> SequenceHistory::load_counters(
     const StatementContext& context, std::span<const TableEntry> sources) const {
   const std::shared_ptr<const CatalogSnapshot> snapshot = context.catalog->get_snapshot();
@@ -201,6 +214,7 @@ Task<Result<std::map<std::string, SequenceDefinition>>> SequenceHistory::load_co
       if (!relation.sequence || !original || !is_trusted_copy(context, relation, *original))
         continue;
       counters.emplace(relation.sequence->counter_id, *relation.sequence);
+      add_discarded_counters(entry.id, *relation.sequence, counters);
       ids.insert(entry.id);
     }
     for (const TableId id : ids) {

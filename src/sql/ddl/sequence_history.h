@@ -62,6 +62,10 @@ class SequenceHistory {
                                      const SequenceDefinition& sequence,
                                      std::deque<FormerPosition>& positions) const;
 
+  /// Adds the counters that `record_discarded_counters` has named for the sequence `id`, with the
+  /// options of `sequence`.
+  void add_discarded_counters(TableId id, SequenceDefinition sequence,
+                              std::map<std::string, SequenceDefinition>& counters) const;
   /// Returns a definition for each counter ID.
   Task<Result<std::map<std::string, SequenceDefinition>>> load_counters(
       const StatementContext& context, std::span<const TableEntry> sources) const;

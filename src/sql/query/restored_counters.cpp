@@ -96,6 +96,10 @@ Status set_first_value(Transaction& transaction, const TableState& relation, Int
 
 }  // namespace
 
+void RestoredCounters::begin_restore(SequenceAllocator& allocator) {
+  if (!rewinds_) rewinds_ = allocator.watch_rewinds();
+}
+
 Status RestoredCounters::record_restore(Transaction& transaction, SequenceAllocator& allocator,
                                         const Catalog& catalog,
                                         const std::set<std::string>& earlier_ids) {
@@ -105,7 +109,7 @@ Status RestoredCounters::record_restore(Transaction& transaction, SequenceAlloca
     if (earlier_ids.contains(sequence.counter_id) || !check_initial_position(catalog, sequence))
       continue;
     // Only the values that other sessions take from now on can then fail the commit.
-    const Int128 value = allocator.find_unused_value(former, sequence.first_value);
+    const Int128 value = allocator.find_unused_value(former, sequence.first_value, *rewinds_);
     RETURN_IF_ERROR(set_first_value(transaction, relation, value));
     first_values_[sequence.counter_id] = static_cast<std::int64_t>(value);
   }
@@ -126,7 +130,7 @@ Status RestoredCounters::limit_former_counters(Transaction& transaction,
     const auto entry = first_values_.find(sequence.counter_id);
     if (entry == first_values_.end()) continue;
     std::int64_t& first_value = entry->second;
-    const Int128 value = allocator.limit_counter(former, first_value);
+    const Int128 value = allocator.limit_counter(former, first_value, *rewinds_);
     limited_sequences_.push_back(former);
     if (value == first_value) continue;
     if (sequence.first_value != first_value || allocator.find_position(sequence)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,6 +15,8 @@ namespace fenceline {
 /// longer. The commit therefore moves the new counter past those values, and limits the former one.
 class RestoredCounters {
  public:
+  /// Precedes a RESTORE, whose scan of the history misses each later setval().
+  void begin_restore(SequenceAllocator& allocator);
   /// Follows a RESTORE. `earlier_ids` is the result of `list_counter_ids` before it.
   /// Errors: kSequenceLimitExceeded.
   [[nodiscard]] Status record_restore(Transaction& transaction, SequenceAllocator& allocator,
@@ -33,6 +36,8 @@ class RestoredCounters {
   /// The first value after the restore, by the ID of the counter or of a copy of it.
   std::map<std::string, std::int64_t> first_values_;
   std::vector<SequenceDefinition> limited_sequences_;
+  /// Since the first RESTORE.
+  std::shared_ptr<const SequenceAllocator::Rewinds> rewinds_;
 };
 
 /// The present counters of the sequences that `transaction` has opened.

@@ -1,5 +1,7 @@
 #include "sql/query/sequence_allocator.h"
 
+#include <algorithm>
+
 #include "common/exceptions.h"
 #include "common/metrics.h"
 #include "transaction/lock_validator.h"
@@ -17,6 +19,11 @@ constexpr std::int64_t kMaxRangeSize = 1 << 23;
 
 bool has_reached(const SequenceDefinition& sequence, std::int64_t value, Int128 limit) {
   return sequence.increment > 0 ? value >= limit : value <= limit;
+}
+
+/// Returns the value that `sequence` reaches last.
+Int128 select_later_value(const SequenceDefinition& sequence, Int128 left, Int128 right) {
+  return sequence.increment > 0 ? std::max(left, right) : std::min(left, right);
 }
 
 bool is_last_value(const SequenceDefinition& sequence, std::int64_t value) {
@@ -113,9 +120,11 @@ std::pair<SequenceAllocator::PendingWrite, bool> SequenceAllocator::set_position
   // Also after a failure: the commit may still appear, and store a position before these values.
   counter.available_count = 0;
   // A forward setval() reserves a block of values, unless it exhausts the sequence.
-  counter.is_generated &=
+  const bool reserves_block =
       has_reached(sequence.definition, position.value, counter.position.value) &&
       !is_last_value(sequence.definition, position.value);
+  if (!reserves_block && std::exchange(counter.is_generated, false))
+    counter.rewound_value = Int128{counter.position.value} + counter.definition.increment;
   counter.range_size = kMinRangeSize / kRangeFactor;
   start_write(counter, sequence, position);
   return {*counter.write, true};
@@ -129,23 +138,48 @@ std::optional<SequencePosition> SequenceAllocator::find_position(
   return counter.stored ? std::optional(counter.position) : std::nullopt;
 }
 
-Int128 SequenceAllocator::find_unused_value(const Counter& counter, std::int64_t value) {
-  if (!counter.is_generated || !has_reached(counter.definition, counter.position.value, value))
-    return value;
-  // After a forward setval() with an unknown outcome, `position` is still the last returned value.
-  return Int128{counter.stored.value_or(counter.position).value} + counter.definition.increment;
-}
-
-Int128 SequenceAllocator::find_unused_value(const SequenceDefinition& sequence,
-                                            std::int64_t value) {
+std::shared_ptr<const SequenceAllocator::Rewinds> SequenceAllocator::watch_rewinds() {
   const std::scoped_lock lock(mutex_);
-  return find_unused_value(get_counter(sequence), value);
+  std::erase_if(rewind_watches_, [](const auto& watch) { return watch.expired(); });
+  auto rewinds = std::make_shared<Rewinds>();
+  rewind_watches_.emplace_back(rewinds);
+  return rewinds;
 }
 
-Int128 SequenceAllocator::limit_counter(const SequenceDefinition& sequence, std::int64_t value) {
+void SequenceAllocator::publish_rewind(Counter& counter) {
+  const std::optional<Int128> value = std::exchange(counter.rewound_value, std::nullopt);
+  if (!value) return;
+  for (const std::weak_ptr<Rewinds>& watch : rewind_watches_) {
+    const std::shared_ptr<Rewinds> rewinds = watch.lock();
+    if (!rewinds) continue;
+    Int128& entry = rewinds->try_emplace(counter.definition.counter_id, *value).first->second;
+    entry = select_later_value(counter.definition, entry, *value);
+  }
+}
+
+Int128 SequenceAllocator::find_unused_value(const Counter& counter, std::int64_t value,
+                                            const Rewinds& rewinds) {
+  const SequenceDefinition& sequence = counter.definition;
+  Int128 unused_value = select_later_value(sequence, value, counter.rewound_value.value_or(value));
+  if (const auto entry = rewinds.find(sequence.counter_id); entry != rewinds.end())
+    unused_value = select_later_value(sequence, unused_value, entry->second);
+  if (!counter.is_generated || !has_reached(sequence, counter.position.value, unused_value))
+    return unused_value;
+  // After a forward setval() with an unknown outcome, `position` is still the last returned value.
+  return Int128{counter.stored.value_or(counter.position).value} + sequence.increment;
+}
+
+Int128 SequenceAllocator::find_unused_value(const SequenceDefinition& sequence, std::int64_t value,
+                                            const Rewinds& rewinds) {
+  const std::scoped_lock lock(mutex_);
+  return find_unused_value(get_counter(sequence), value, rewinds);
+}
+
+Int128 SequenceAllocator::limit_counter(const SequenceDefinition& sequence, std::int64_t value,
+                                        const Rewinds& rewinds) {
   const std::scoped_lock lock(mutex_);
   Counter& counter = get_counter(sequence);
-  return counter.limit.emplace(find_unused_value(counter, value));
+  return counter.limit.emplace(find_unused_value(counter, value, rewinds));
 }
 
 void SequenceAllocator::remove_limit(const SequenceDefinition& sequence) {
@@ -179,6 +213,7 @@ Task<> SequenceAllocator::run_write(Counter initial, NamedSequence sequence,
     counter.has_failed = !status;
     // The stored position is then either `position` or the former one.
     if (is_outcome_unknown && position) counter.stored.reset();
+    publish_rewind(counter);
     counter.write.reset();
   }
   initial.write->set(std::move(status));

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "common/event.h"
 #include "common/interruption.h"
@@ -31,6 +33,9 @@ class SequenceAllocator {
  public:
   /// The caller awaits it, and repeats its call after a success.
   using PendingWrite = AsyncValue<Status>;
+  /// By counter ID, the first value after the results of `take_value` that setval() has left
+  /// behind. Only the allocator may access it.
+  using Rewinds = std::map<std::string, Int128>;
 
   /// `executor` has one thread, which stops before this object is destroyed.
   SequenceAllocator(TransactionManager& transactions, const LockValidator& validator,
@@ -46,12 +51,16 @@ class SequenceAllocator {
   /// Returns nothing unless this server has used the counter since the last takeover.
   std::optional<SequencePosition> find_position(const SequenceDefinition& sequence);
 
-  /// Returns `value` if the last result of `take_value` precedes it, and otherwise the first value
-  /// after the reserved range.
-  Int128 find_unused_value(const SequenceDefinition& sequence, std::int64_t value);
+  /// While the result exists, it receives each setval() whose write ends.
+  std::shared_ptr<const Rewinds> watch_rewinds();
+  /// Returns `value` if `rewinds` and the last result of `take_value` precede it, and otherwise the
+  /// first value after them and the reserved range.
+  Int128 find_unused_value(const SequenceDefinition& sequence, std::int64_t value,
+                           const Rewinds& rewinds);
   /// The same. Until `remove_limit`, `take_value` fails with kSerializationFailure instead of
   /// returning the result or a later value.
-  Int128 limit_counter(const SequenceDefinition& sequence, std::int64_t value);
+  Int128 limit_counter(const SequenceDefinition& sequence, std::int64_t value,
+                       const Rewinds& rewinds);
   void remove_limit(const SequenceDefinition& sequence);
 
  private:
@@ -74,13 +83,17 @@ class SequenceAllocator {
     /// Whether `position` is a result of `take_value`, or a later one that setval() has set since.
     bool is_generated = false;
     std::optional<Int128> limit;
+    /// The entry that `write` adds to each `Rewinds` when it ends.
+    std::optional<Int128> rewound_value;
   };
 
   /// Whether the next reserved value of `counter` is also the next one under `sequence`.
   static bool can_share_value(const Counter& counter, const SequenceDefinition& sequence);
-  static Int128 find_unused_value(const Counter& counter, std::int64_t value);
+  static Int128 find_unused_value(const Counter& counter, std::int64_t value,
+                                  const Rewinds& rewinds);
 
-  /// These three require `mutex_`.
+  /// These four require `mutex_`.
+  void publish_rewind(Counter& counter);
   Counter& get_counter(const SequenceDefinition& sequence);
   static void adapt_range_size(Counter& counter);
   /// Stores `position`, or without one reserves the next range.
@@ -100,6 +113,7 @@ class SequenceAllocator {
   const Interruption interruption_;
   std::mutex mutex_;
   std::map<std::string, Counter> counters_;
+  std::vector<std::weak_ptr<Rewinds>> rewind_watches_;
 };
 
 }  // namespace fenceline

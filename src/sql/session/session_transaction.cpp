@@ -6,6 +6,7 @@
 #include "catalog/catalog.h"
 #include "sql/activity/advisory_locks.h"
 #include "sql/activity/backend.h"
+#include "sql/query/discarded_counters.h"
 #include "sql/query/sequence_access.h"
 
 namespace fenceline {
@@ -241,6 +242,7 @@ Task<Status> SessionTransaction::commit() {
     status =
         counters->restored_counters.limit_former_counters(*writer_, *sequences_.find_allocator());
   if (status && writer_) {
+    record_discarded_counters(*writer_, *counters, *sequences_.find_allocator());
     if (backend_) backend_->begin_commit();
     const Result<Lsn> lsn = co_await commit_writer();
     follows_commit_ = lsn.has_value();
