@@ -1,920 +1,978 @@
 # Bugs
 
-Every known bug, with its state, test and journal file. [The promises](promises.md) that they break have IDs too.
+<!-- Generated from journal/bugs/ by scripts/generate_bug_lists.py. -->
+
+Every known bug. Its file has the cause and the test. [The promises](promises.md) that they break have IDs too, and [the known issues](../docs/known-issues.md) define the priorities.
 
 ## Open
 
-The worst come first. Priority 1 is lost data, a wrong answer in ordinary use, a security hole or a crash. Priority 2 is any other wrong answer, an erased value
-that survives, a hang or unbounded memory. Priority 3 is the rest.
-
-| ID | Bug | State | Test | Priority |
+| ID | Bug | Priority | State | Test |
 |---|---|---|---|---|
-| N01 | [A store that applies both a write of `lease` and a log slot late in one takeover can lose an acknowledged commit](bugs/bug-N01-late-conditional-write.md) | open | `tests/unit/simulator/replaced_slot_test.cpp::ExpectedFailureAnOutcomeIsWrongIfTheLeaseIsReplacedToo` | 1 |
-| K309 | [Without a history, an import loads a file again if, during that import, its rows are deleted and exactly as many are inserted from the table that has that file](bugs/bug-K309-moved-rows-without-history.md) | partly fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_the_rows_of_an_older_entry_that_arrive_during_an_import` | 2 |
-| Y702 | [With `--history-retention=0`, a purge misses a deleted value in a detached partition](bugs/bug-Y702-receiver-without-history.md) | open | `tests/cluster/test_purge_receivers.py::test_purge_without_a_history_rewrites_a_receiver` | 2 |
-| Z103 | [A purge misses a deleted value in a partition that moved to another partitioned table before the history began](bugs/bug-Z103-deleted-value-in-moved-partition.md) | open | `tests/cluster/test_purge_receivers.py::test_purge_rewrites_a_partition_that_has_received_a_deleted_value_before_the_history` | 2 |
-| Z304 | [If only one row of a statement calls `nextval`, a correlated subquery with `currval` in `RETURNING` gives earlier rows that value](bugs/bug-Z304-subquery-in-returning-reads-later-value.md) | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[Z304]` | 2 |
-| F218 | [A correlated `EXISTS` or a shared join over an unbounded recursion runs until its timeout](bugs/bug-F218-unbounded-recursion-reads-all-rows.md) | partly fixed | `tests/faults/test_open_bugs.py::test_unbounded_recursion_ends_with_its_answer` | 3 |
-| G103 | [`pg_try_advisory_lock` in a cursor, a correlated subquery or a shared `WITH` query locks more keys than in PostgreSQL](bugs/bug-G103-advisory-locks-beyond-limit.md) | partly fixed | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G103]` | 3 |
-| G201 | [Under an outer `LIMIT`, `nextval` skips values in a correlated subquery, a shared `WITH` query, `VALUES` or `UNION ALL`](bugs/bug-G201-nextval-beyond-limit.md) | partly fixed | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G201]` | 3 |
-| H202 | [Behind PgBouncer 1.21 or later, a binary parameter fails with 0A000 after a type change if values of both types can have the same size, as from `bigint` to `numeric`](bugs/bug-H202-type-change-behind-pooler.md) | partly fixed | `tests/faults/test_open_bugs.py::test_statement_that_is_described_again_accepts_a_type_of_the_same_size` | 3 |
-| J210 | [PostgreSQL's dump fails if a default partition, or several hundred others, are newer than their table's `NOT VALID` check](bugs/bug-J210-restore-of-unvalidated-check.md) | partly fixed | `tests/cluster/test_dumped_defaults.py::test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check` | 3 |
-| L86 | [On a MinIO bucket with versioning or Object Lock, each commit slows later ones, until lease renewals can time out](bugs/bug-L86-lease-versions-on-minio.md) | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` | 3 |
-| L87 | [If the store fails just after a commit, a server with another `--endpoint` than the primary's stops answering from its cache after `--max-staleness`](bugs/bug-L87-other-endpoint-in-store-outage.md) | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` | 3 |
-| Q41 | [Volatile functions in some positions, and a repeated empty grouping set in a correlated subquery, fail with 0A000](bugs/bug-Q41-newly-refused-forms.md) | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` | 3 |
-| S01 | [The loss of a zone slows lookups for some seconds](bugs/bug-S01-zone-loss-latency.md) | partly fixed | `None: it shows only in the benchmark at full size` | 3 |
-| S02 | [A cluster that starts with empty caches under full load refuses queries with 40001 until they have filled](bugs/bug-S02-cold-pool-refusals.md) | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) | 3 |
-| Y204 | [The error of a domain's constraint lacks the field of the data type](bugs/bug-Y204-domain-metadata.md) | partly fixed | `tests/cluster/test_roles.py::test_domain_violation_names_the_data_type` | 3 |
-| Y707 | [Two purges refuse each other with 42809 if each name has been a partition of the other table](bugs/bug-Y707-purges-refuse-each-other.md) | open | `tests/cluster/test_purge_scope.py::test_purge_accepts_two_names_that_were_partitions_of_each_other` | 3 |
-| Y904 | [An outer join or `MERGE` with `IS NOT DISTINCT FROM` in its condition tests all pairs of rows, and such a `MERGE` with a subquery fails with 0A000](bugs/bug-Y904-null-safe-outer-join-is-quadratic.md) | open | `tests/faults/test_open_bugs.py::test_outer_join_with_a_null_safe_comparison_is_hashed` | 3 |
+| [N01](bugs/bug-N01-late-conditional-write.md) | A store that applies both a write of `lease` and a log slot late in one takeover can lose an acknowledged commit | 1 | partly fixed | `tests/faults/test_commit_replacement.py`, `tests/unit/simulator/replaced_slot_test.cpp` |
+| [A102](bugs/bug-A102-stalled-cache-disk.md) | If reads of its cache disk stop returning, a server's lookups and row changes wait until `statement_timeout`, while `/ready` stays 200 | 2 | open | None yet |
+| [P254](bugs/bug-P254-staging-table-reloaded-by-release-3.md) | A purge ends the history of an unrelated table if release 3 reloaded their common staging table with `DELETE` and `INSERT` in one transaction | 2 | open | `tests/unit/history/received_rows_test.cpp::expected_failure_has_no_certain_receiver_after_a_reload_by_delete` |
+| [P906](bugs/bug-P906-subquery-reorders-upserted-rows.md) | A subquery in `DO UPDATE` can change the numbers that `nextval` gives, but repeats none | 2 | partly fixed | `tests/cluster/test_sequence_calls.py::test_calls_after_on_conflict_follow_the_proposed_rows`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[P906]` (expected failure) |
+| [A103](bugs/bug-A103-scans-ask-stalled-owner.md) | Scans on healthy replicas keep waiting for an owner whose disk is stalled or slow | 3 | open | None yet |
+| [A105](bugs/bug-A105-slow-name-resolution.md) | Slow name resolution cuts replicas off from their peers, without a log message | 3 | open | None yet |
+| [A108](bugs/bug-A108-exports-keep-scan-slots.md) | Exports or cursors whose clients read steadily keep all scan slots of a server until they end | 3 | open | None yet |
+| [A109](bugs/bug-A109-silent-cache-connection.md) | A cache connection that stays silent behind a TCP proxy is never reopened | 3 | open | None yet |
+| [A115](bugs/bug-A115-standby-at-another-address.md) | After a killed standby has returned at another address, each store outage makes all replicas refuse cached reads | 3 | open | None yet |
+| [A117](bugs/bug-A117-purge-reads-every-table.md) | Each `PURGE HISTORY` reads the version of every table | 3 | open | None yet |
+| [A118](bugs/bug-A118-lookups-fail-if-owner-loses-store.md) | When one replica loses the store, a few lookups on the others fail with 40001 | 3 | open | None yet |
+| [A119](bugs/bug-A119-bucket-reader-can-join-pool.md) | Whoever can read the bucket can join the pool, and so can change other users' answers | 3 | open | None yet |
+| [F218](bugs/bug-F218-unbounded-recursion-reads-all-rows.md) | A correlated `EXISTS` or a shared join over an unbounded recursion runs until its timeout | 3 | partly fixed | `tests/cluster/test_refused_forms.py::test_any_and_all_end_a_recursion_at_the_deciding_row`; `tests/faults/test_open_bugs.py::test_unbounded_recursion_ends_with_its_answer` (expected failure) |
+| [F915](bugs/bug-F915-https-handshakes-starve-health-checks.md) | A flood of TLS handshakes from the address of a health checker fails some of its checks of `/ready` | 3 | partly fixed | `tests/unit/server/handshake_queue_test.cpp::expected_failure_signs_most_checks_during_an_overload_from_their_source` |
+| [G103](bugs/bug-G103-advisory-locks-beyond-limit.md) | `pg_try_advisory_lock` in a cursor, a correlated subquery or a shared `WITH` query locks more keys than in PostgreSQL | 3 | partly fixed | `tests/cluster/test_sequence_calls.py::test_limit_ends_the_calls_of_advisory_lock_functions`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G103]` (expected failure) |
+| [G201](bugs/bug-G201-nextval-beyond-limit.md) | Under an outer `LIMIT`, `nextval` skips values in a correlated subquery, a shared `WITH` query, `VALUES` or `UNION ALL` | 3 | partly fixed | `tests/cluster/test_sequence_calls.py::test_limit_ends_the_calls_of_nextval`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G201]` (expected failure) |
+| [H202](bugs/bug-H202-type-change-behind-pooler.md) | Behind PgBouncer 1.21 or later, a binary parameter fails with 0A000 after a type change if values of both types can have the same size, as from `bigint` to `numeric` | 3 | partly fixed | `tests/faults/test_open_bugs.py::test_statement_that_is_described_again_accepts_a_type_of_the_same_size` |
+| [J210](bugs/bug-J210-restore-of-unvalidated-check.md) | PostgreSQL's dump fails if a default partition, or several hundred others, are newer than their table's `NOT VALID` check | 3 | partly fixed | `tests/cluster/test_dumped_defaults.py::test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check` |
+| [L86](bugs/bug-L86-lease-versions-on-minio.md) | On a MinIO bucket with versioning or Object Lock, each commit slows later ones, until lease renewals can time out | 3 | open | `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease` |
+| [L87](bugs/bug-L87-other-endpoint-in-store-outage.md) | If the store fails just after a commit, a server with another `--endpoint` than the primary's stops answering from its cache after `--max-staleness` | 3 | open | `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage` |
+| [P103](bugs/bug-P103-duplicate-awaits-row-locks.md) | A duplicate key awaits transactions that only lock or reference that row | 3 | open | `tests/cluster/test_lock_waits.py::test_duplicate_does_not_await_the_locks_of_its_key` (expected failure) |
+| [P153](bugs/bug-P153-restore-at-the-limit-with-a-text-default.md) | RESTORE fails across a setval to the limit of bigint if a text default uses the sequence | 3 | open | `tests/cluster/test_restore_at_sequence_limit.py::test_restore_follows_a_corrected_setval_despite_a_text_default` (expected failure) |
+| [P352](bugs/bug-P352-constraint-mode-outlasts-new-key.md) | A mode from `SET CONSTRAINTS` outlasts a type change of the key's column, and `DROP a, ADD IF NOT EXISTS a` | 3 | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[P352]` (expected failure) |
+| [P602](bugs/bug-P602-name-of-a-domain-not-null.md) | The NOT NULL of a domain has no stored name | 3 | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[P602]` (expected failure) |
+| [Q41](bugs/bug-Q41-newly-refused-forms.md) | Volatile functions in some positions, and a repeated empty grouping set in a correlated subquery, fail with 0A000 | 3 | partly fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
+| [S01](bugs/bug-S01-zone-loss-latency.md) | The loss of a zone slows lookups for some seconds | 3 | partly fixed | `tests/cluster/test_request_quota.py::test_returning_candidate_stays_within_the_limit`. The remainder shows only in the benchmark at full size |
+| [S02](bugs/bug-S02-cold-pool-refusals.md) | A cluster that starts with empty caches under full load refuses queries with 40001 until they have filled | 3 | partly fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure) |
+| [Z501](bugs/bug-Z501-guard-of-expansion-in-outer-join.md) | WHERE does not guard a JSON expansion in the nullable input of an outer join | 3 | open | `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[Z501]` |
+| [Z705](bugs/bug-Z705-waiter-keeps-deleted-key.md) | A statement that waited for a row that was then deleted keeps the lock of its key | 3 | open | `tests/cluster/test_lock_waits.py::test_waiter_keeps_no_lock_of_a_deleted_row` (expected failure) |
+| [Z803](bugs/bug-Z803-subqueries-of-values-run-first.md) | Subqueries with `FROM` in a multi-row `VALUES` can take their values of `nextval` in another order than their rows | 3 | partly fixed | `tests/cluster/test_sequence_calls.py::test_subqueries_of_values_follow_their_rows`, `test_subquery_of_values_that_runs_out_of_order_is_refused`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[Z803]` (expected failure) |
 
-### Checks, documents and reports without a reproduction
+## Fixed
 
-| ID | Subject | State |
-|---|---|---|
-| F002 | [One of 40 replicas vanished in a warm-up](bugs/bug-F002-replica-vanished-without-log.md) | not reproduced; load runs now keep each log and exit status |
-| F011 | [The pool simulator's check of the request limit](bugs/bug-F011-pool-simulator-limit-too-loose.md) | stricter in each state; it does not bound a server without a primary before the store throttles |
-| F014 | [Some tests failed only now and then](bugs/bug-F014-intermittent-test-failures.md) | two causes fixed; a third was not reproduced |
-| V261, V262, V321, V322, V323, V324, V351 | Found on a branch that no longer exists. Nothing is known of them, except that V321 was a remainder of V231, and may be F805 | unknown |
+| ID | Bug |
+|---|---|
+| [A01](bugs/bug-A01-limit-loses-rows.md) | LIMIT over GROUP BY, DISTINCT or UNION loses its rows |
+| [A02](bugs/bug-A02-wrong-answers-of-rewrites.md) | Doubled sums, lost rows, a false comparison, the wrong relation and the wrong zone |
+| [A04](bugs/bug-A04-rare-wrong-answers.md) | Rarer wrong answers and false errors |
+| [B01](bugs/bug-B01-superuser-in-repeatable-read.md) | A dropped superuser kept its rights in REPEATABLE READ |
+| [B02](bugs/bug-B02-probe-sweep.md) | The start-up sweep deleted a nested database and foreign files |
+| [B03](bugs/bug-B03-incomplete-copy.md) | An incomplete copy was accepted |
+| [B04](bugs/bug-B04-paused-primary-after-restore.md) | A primary that was paused through a restore ruined the bucket |
+| [B05](bugs/bug-B05-replica-after-restore.md) | A replica answered from a discarded history |
+| [B06](bugs/bug-B06-log-gap.md) | A candidate started on a log with a gap |
+| [B07](bugs/bug-B07-store-url-suffix.md) | `s3://b/tenant#2` opened the database `tenant` |
+| [B08](bugs/bug-B08-unbounded-staleness.md) | A replica that was cut off served dropped users and tables for ever |
+| [B09](bugs/bug-B09-key-values-in-errors.md) | The detail of 23505 showed values to a user without SELECT |
+| [B10](bugs/bug-B10-non-atomic-store.md) | A store with non-atomic preconditions passed the start-up check |
+| [B11](bugs/bug-B11-local-cluster-privacy.md) | Other local users could read and delete a local cluster |
+| [B12](bugs/bug-B12-catalogs-in-repeatable-read.md) | The catalogs showed the old definition in REPEATABLE READ |
+| [C01](bugs/bug-C01-dead-client-lock.md) | A dead client's statement kept its table lock |
+| [C02](bugs/bug-C02-timeout-on-stalled-store.md) | A timeout or cancel request waited for a stalled store |
+| [C03](bugs/bug-C03-bad-store-address.md) | One bad address of the store stopped writes |
+| [C04](bugs/bug-C04-stalled-request.md) | A stalled request was not retried |
+| [C05](bugs/bug-C05-slow-listing.md) | A slow listing stopped truncation and collection |
+| [C06](bugs/bug-C06-bucket-settings.md) | Object Lock, encryption policies and versioning caused endless retries |
+| [C07](bugs/bug-C07-sighup-ends-server.md) | SIGHUP ended the server |
+| [C08](bugs/bug-C08-key-of-other-type.md) | A certificate with a key of another type crashed the start |
+| [C09](bugs/bug-C09-sync-flush.md) | Sync did not flush |
+| [C10](bugs/bug-C10-early-follower-report.md) | An early follower report dereferenced an empty optional |
+| [C11](bugs/bug-C11-scans-stall-after-takeover.md) | Scans stalled after the loss of the primary |
+| [C120](bugs/bug-C120-jdbc-batch-retry-advice.md) | The retry advice doubled the rows of a JDBC batch in autocommit mode |
+| [C121](bugs/bug-C121-connection-advice-names-libpq-options.md) | The connection advice named options that asyncpg lacks |
+| [C122](bugs/bug-C122-commit-lsn-behind-a-pooler.md) | The advice on reading one's own writes failed behind a transaction pooler |
+| [D01](bugs/bug-D01-misread-files.md) | Import misreads MariaDB's CSV, Parquet timestamps and Hive paths |
+| [E05](bugs/bug-E05-owner-without-store.md) | A cache owner without the store was never bypassed |
+| [E06](bugs/bug-E06-wide-lookups-memory.md) | Concurrent wide lookups took gigabytes outside the budget |
+| [E07](bugs/bug-E07-idle-output-buffers.md) | Idle connections kept their output buffers |
+| [E09](bugs/bug-E09-large-constants-on-io-thread.md) | Large constants occupied an I/O thread |
+| [E10](bugs/bug-E10-large-statements-fail-each-other.md) | Large statements that each fit failed each other |
+| [E13](bugs/bug-E13-explain-paths.md) | EXPLAIN and EXPLAIN ANALYZE name different paths |
+| [F001](bugs/bug-F001-recovered-database-not-backed-up.md) | A recovered database could not be verified or backed up for up to 7 days |
+| [F002](bugs/bug-F002-replica-vanished-without-log.md) | One of 40 replicas vanished, and its log was lost |
+| [F003](bugs/bug-F003-caches-exceed-resident-bound.md) | Full caches made a server exceed its documented memory |
+| [F004](bugs/bug-F004-proposal-with-former-definition.md) | A proposed version had another definition than its locked table |
+| [F005](bugs/bug-F005-index-build-reported-no-change.md) | `CREATE INDEX CONCURRENTLY` reported 25006 for an index that exists |
+| [F006](bugs/bug-F006-only-changes-partitions.md) | ALTER TABLE ONLY changes the partitions too |
+| [F007](bugs/bug-F007-lookup-benchmark-divides-by-zero.md) | benchmark_lookups.py divided by zero |
+| [F008](bugs/bug-F008-manual-contradicts-itself.md) | The manual contradicted itself in 29 places |
+| [F011](bugs/bug-F011-pool-simulator-limit-too-loose.md) | The pool simulator's check of the request limit was too loose |
+| [F012](bugs/bug-F012-lost-replica-test-retries.md) | The test of a lost replica accepted a temporary miss |
+| [F013](bugs/bug-F013-expected-failures-not-strict.md) | The expected failures of S01, S02 and L87 were not strict |
+| [F014](bugs/bug-F014-intermittent-test-failures.md) | Some tests failed only now and then |
+| [F015](bugs/bug-F015-commit-fault-hits-intent.md) | A fault that was meant for a COMMIT slot could hit its INTENT |
+| [F101](bugs/bug-F101-volatile-choice-after-wait.md) | A statement with a volatile subquery changed no row after a wait |
+| [F102](bugs/bug-F102-restart-for-memory-kept-keys.md) | An UPDATE lost its row after a wait for a lock and then for memory |
+| [F103](bugs/bug-F103-two-positions-after-wait.md) | An UPDATE that had waited mixed two positions |
+| [F104](bugs/bug-F104-conditional-upsert-took-no-lock.md) | `DO UPDATE ... WHERE` did not lock the rows that it left unchanged |
+| [F105](bugs/bug-F105-skipped-row-was-not-checked.md) | An upsert under REPEATABLE READ ignored a committed change |
+| [F106](bugs/bug-F106-reused-key-ignored-key-share.md) | A key that passed to another row did not await `FOR KEY SHARE` |
+| [F107](bugs/bug-F107-57P01-after-commit.md) | A committed transaction was answered with 57P01 |
+| [F108](bugs/bug-F108-discarded-run-set-lastval.md) | A statement that ran again read the `lastval()` of its own first run |
+| [F109](bugs/bug-F109-cursor-restarted-at-later-position.md) | A cursor that restarted for memory read two positions |
+| [F110](bugs/bug-F110-skipped-row-outside-partition.md) | `ON CONFLICT DO NOTHING` skipped a row outside the named partition |
+| [F111](bugs/bug-F111-lock-wait-with-active-memory.md) | A lock holder waited for the memory of its waiters |
+| [F112](bugs/bug-F112-skip-locked-starved.md) | A slow `SKIP LOCKED` query never got a row |
+| [F113](bugs/bug-F113-endless-restarts-during-ingestion.md) | An UPDATE ran again without end beside a load of other rows |
+| [F114](bugs/bug-F114-held-cursor-in-commit-queue.md) | A cursor `WITH HOLD` delayed the other commits of its table |
+| [F115](bugs/bug-F115-lock-survived-takeover.md) | The locks of an idle transaction outlasted a takeover |
+| [F116](bugs/bug-F116-concurrent-index-blocked-writers.md) | `CREATE INDEX CONCURRENTLY` blocked writers behind an open transaction |
+| [F117](bugs/bug-F117-sequence-waits-took-all-threads.md) | Waits for a sequence blocked unrelated queries |
+| [F118](bugs/bug-F118-upsert-checked-old-row.md) | An upsert failed on the old values of a row that was being changed |
+| [F119](bugs/bug-F119-discarded-run-kept-advisory-locks.md) | A statement that ran again took its advisory locks twice |
+| [F120](bugs/bug-F120-deferred-advisory-lock-overtaken.md) | `pg_advisory_xact_lock(unnest(keys))` took its keys out of order |
+| [F121](bugs/bug-F121-advisory-locks-ignored-order-by.md) | Advisory locks in the select list ignored `ORDER BY` |
+| [F122](bugs/bug-F122-for-update-ignored-order-by.md) | `FOR UPDATE` locked in the order of the primary key |
+| [F201](bugs/bug-F201-nested-union-loses-rows.md) | A nested UNION ALL of sorted inputs lost rows |
+| [F202](bugs/bug-F202-char-parameter-inferred-as-text.md) | An untyped parameter that is compared with char(n) became text |
+| [F203](bugs/bug-F203-subquery-reorders-function-rows.md) | A correlated subquery reordered the rows of a function or of VALUES |
+| [F204](bugs/bug-F204-limit-of-materialized-with-query.md) | LIMIT took other rows of a sorted WITH query |
+| [F205](bugs/bug-F205-on-conflict-keeps-other-duplicate.md) | ON CONFLICT kept another duplicate of a sorted WITH query |
+| [F206](bugs/bug-F206-array-comparison-after-null.md) | `array = ALL (subquery)` was wrong after a NULL array |
+| [F207](bugs/bug-F207-order-of-set-returning-select-list.md) | An aggregate ignored the order of a subquery with a set-returning call |
+| [F208](bugs/bug-F208-correlated-recursion-swaps-columns.md) | A correlated recursive query swapped its columns |
+| [F209](bugs/bug-F209-numeric-sum-wraps-around.md) | A numeric sum wrapped around |
+| [F210](bugs/bug-F210-array-to-varchar-length.md) | An array that was cast to varchar(n) was not checked |
+| [F211](bugs/bug-F211-domain-parameter-truncated.md) | A parameter that was cast to a domain was truncated |
+| [F212](bugs/bug-F212-bpchar-loses-padding.md) | A computed bpchar value lost its trailing spaces |
+| [F213](bugs/bug-F213-update-recomputes-generated-column.md) | An UPDATE computed unrelated generated columns again |
+| [F214](bugs/bug-F214-json-keys-of-aliased-view.md) | The JSON of a view's row had the column aliases as keys |
+| [F215](bugs/bug-F215-correlated-recursion-fails-to-bind.md) | A correlated recursive query with a lateral join failed with XX000 |
+| [F216](bugs/bug-F216-interval-sum-overflows-outside-frame.md) | A moving sum of intervals failed for rows outside its frames |
+| [F217](bugs/bug-F217-guard-in-boolean-value.md) | A guard in AND or OR did not protect a boolean value |
+| [F219](bugs/bug-F219-binary-array-element-oid.md) | Binary input of an enum array from another database failed |
+| [F301](bugs/bug-F301-sequence-values-out-of-order.md) | Sequence values ignored ORDER BY above 122,880 rows |
+| [F302](bugs/bug-F302-copy-currval-default.md) | COPY gave each row the currval of the last row |
+| [F303](bugs/bug-F303-exchange-repeats-identity-values.md) | An exchange repeated identity values |
+| [F304](bugs/bug-F304-currval-before-serial-default.md) | currval in VALUES preceded the serial default |
+| [F305](bugs/bug-F305-as-of-session-changes-sequences.md) | A session with fenceline.as_of could change sequences |
+| [F306](bugs/bug-F306-cursor-changes-currval.md) | A cursor changed currval and lastval beyond its fetched rows |
+| [F307](bugs/bug-F307-setval-survives-rollback-of-alter.md) | setval after an uncommitted ALTER SEQUENCE survived the rollback |
+| [F308](bugs/bug-F308-array-length-evaluates-twice.md) | array_length evaluated a volatile argument twice |
+| [F309](bugs/bug-F309-setval-gets-error-of-nextval.md) | setval got the error of a concurrent nextval |
+| [F310](bugs/bug-F310-offset-skips-nextval.md) | OFFSET skipped the calls of nextval |
+| [F311](bugs/bug-F311-series-bound-evaluated-twice.md) | A volatile bound of generate_series was evaluated twice |
+| [F312](bugs/bug-F312-default-names-own-sequence.md) | A default could not name a sequence of its own new table |
+| [F401](bugs/bug-F401-add-partition-becomes-table.md) | A partition from ADD PARTITION becomes a table |
+| [F402](bugs/bug-F402-join-alias-reads-added-column.md) | A view with column aliases on a join reads an added column |
+| [F403](bugs/bug-F403-join-row-exposes-added-column.md) | The whole row of a join in a view exposes an added column |
+| [F404](bugs/bug-F404-type-change-reinterprets-check.md) | A type change gives a CHECK another meaning |
+| [F405](bugs/bug-F405-lock-keeps-old-definition.md) | LOCK TABLE makes a replica answer with a former definition |
+| [F406](bugs/bug-F406-name-of-partition-taken.md) | Another user takes the name of a partition |
+| [F407](bugs/bug-F407-rename-misses-open-transaction.md) | A rename misses the expression of an open transaction |
+| [F408](bugs/bug-F408-type-change-misses-table.md) | A change of a type misses a table after a lock wait |
+| [F409](bugs/bug-F409-default-resolves-sequence-late.md) | A default resolves its sequence at each INSERT |
+| [F410](bugs/bug-F410-attach-drops-sequence.md) | ATTACH drops the sequence of a serial column |
+| [F411](bugs/bug-F411-wait-for-attach.md) | A statement that waits for ATTACH finds no table |
+| [F412](bugs/bug-F412-literal-of-two-types.md) | A literal that is read as two types follows the session's zone |
+| [F413](bugs/bug-F413-index-takes-name-of-partition.md) | An index or a sequence takes the name of a partition |
+| [F414](bugs/bug-F414-plan-ignores-type-in-domain-check.md) | A plan ignores the enum in a domain's CHECK |
+| [F415](bugs/bug-F415-attach-discards-default.md) | ATTACH discards the default of the table |
+| [F416](bugs/bug-F416-replace-view-changes-domain.md) | CREATE OR REPLACE VIEW changes the domain of a column |
+| [F417](bugs/bug-F417-detach-drops-include.md) | DETACH drops the INCLUDE list of an index |
+| [F418](bugs/bug-F418-check-between-type-changes.md) | A CHECK fails between two type changes |
+| [F419](bugs/bug-F419-column-check-before-later-column.md) | The CHECK of a new column cannot name a later one |
+| [F501](bugs/bug-F501-failed-purge-destroys-history.md) | A failed PURGE HISTORY has ended the history |
+| [F502](bugs/bug-F502-purge-follows-staging-table.md) | A purge ends the history of a table that only shares a staging table |
+| [F503](bugs/bug-F503-restore-across-rewrite.md) | RESTORE PARTITION installs values from before a rewrite |
+| [F504](bugs/bug-F504-restore-gives-backfilled-column-null.md) | RESTORE PARTITION gives a backfilled column NULL |
+| [F505](bugs/bug-F505-restore-replaces-sequence.md) | RESTORE replaces a table's sequence by an older copy |
+| [F506](bugs/bug-F506-restore-after-setval.md) | RESTORE leaves a sequence before the restored IDs |
+| [F507](bugs/bug-F507-past-partition-name.md) | AS OF reads another table under a former partition's name |
+| [F508](bugs/bug-F508-past-time-changes.md) | AS OF a past time omits a commit whose slot is delayed |
+| [F509](bugs/bug-F509-restore-violates-check.md) | RESTORE installs rows that violate a validated CHECK |
+| [F510](bugs/bug-F510-restored-default-takes-namesake.md) | A restored default uses an unrelated sequence of the same name |
+| [F511](bugs/bug-F511-restore-skips-definition-checks.md) | RESTORE leaves a definition that DDL would refuse |
+| [F512](bugs/bug-F512-history-filter-omits-former-name.md) | fenceline.history omits a former name for an ordinary user |
+| [F513](bugs/bug-F513-past-sequence-position.md) | AS OF on a sequence returns today's position |
+| [F514](bugs/bug-F514-past-of-dropped-view.md) | Nobody can read the past of a dropped view |
+| [F515](bugs/bug-F515-past-parameter-type.md) | AS OF a parameter fails with 40001 for ever |
+| [F516](bugs/bug-F516-sequence-of-other-column.md) | RESTORE leaves a sequence with an unrelated column |
+| [F601](bugs/bug-F601-purge-resolves-to-dropped-table.md) | A purge takes a dropped table of an earlier schema |
+| [F602](bugs/bug-F602-purge-misses-changed-source.md) | A purge misses a table whose rows changed on their way |
+| [F603](bugs/bug-F603-purge-misses-transient-table.md) | A purge misses a table that existed within one transaction |
+| [F604](bugs/bug-F604-purge-misses-former-name.md) | A purge misses a dropped table that was renamed before |
+| [F605](bugs/bug-F605-backup-of-backup-keeps-purged-objects.md) | The backup of a backup keeps purged objects |
+| [F606](bugs/bug-F606-backup-ignores-deferred-garbage.md) | A backup keeps what its source failed to delete |
+| [F607](bugs/bug-F607-interrupted-backup-keeps-blocks.md) | An interrupted first copy keeps the blocks of a dropped table |
+| [F608](bugs/bug-F608-purge-of-expired-table.md) | The purge of an expired table misses its former parent |
+| [F609](bugs/bug-F609-transfer-without-history.md) | A purge misses a detach that happened without a history |
+| [F610](bugs/bug-F610-purge-after-lost-transfer.md) | A purge misses a parent after the loss of a history segment |
+| [F611](bugs/bug-F611-purge-of-table-dropped-by-recovery.md) | No purge finds a table that a recovery has dropped |
+| [F612](bugs/bug-F612-expired-table-stays-in-cache.md) | The disk cache keeps a dropped table whose history has expired |
+| [F613](bugs/bug-F613-residency-plan-without-replica.md) | The residency plan keeps an erased key without a replica |
+| [F614](bugs/bug-F614-orphans-keep-erased-value.md) | Orphans keep an erased value |
+| [F615](bugs/bug-F615-cache-deletion-fails-silently.md) | A purge is counted although cache files could not be deleted |
+| [F616](bugs/bug-F616-metric-without-disk-cache.md) | fenceline_erased_purges is absent without a disk cache |
+| [F701](bugs/bug-F701-late-checkpoint-revives-commit.md) | Late writes of `checkpoint` and of a slot revived a failed commit |
+| [F702](bugs/bug-F702-late-checkpoint-forks-log.md) | Late writes of `checkpoint` and of a slot forked the log before acknowledged commits |
+| [F703](bugs/bug-F703-lost-sequence-counters.md) | A lost block of the sequence counters left no recovery point |
+| [F704](bugs/bug-F704-replaced-fence-fails-verify.md) | A replaced fence made `verify` fail for good |
+| [F705](bugs/bug-F705-replaced-fence-stops-backup.md) | A replaced fence stopped an existing backup for good |
+| [F706](bugs/bug-F706-late-checkpoint-stops-primary.md) | One late write of `checkpoint` stopped a healthy primary |
+| [F707](bugs/bug-F707-foreign-objects-in-target.md) | A backup took another database's objects for its own |
+| [F708](bugs/bug-F708-lost-merged-segment.md) | A lost merged index segment outlasted TRUNCATE, and failed every purge |
+| [F709](bugs/bug-F709-loss-option-accepts-more.md) | An `--accept-loss-at-lsn` value accepted a further loss of history |
+| [F710](bugs/bug-F710-follow-exits-without-pass.md) | `backup --follow` exited with 0 without any complete pass |
+| [F711](bugs/bug-F711-follow-exits-at-denial.md) | `backup --follow` exited at one 403 in its first pass |
+| [F712](bugs/bug-F712-scan-expires-in-quota-wait.md) | A scan failed after 4 s while it waited for quota |
+| [F713](bugs/bug-F713-backup-lag-after-takeover.md) | The lag of a stopped backup vanished at a takeover |
+| [F714](bugs/bug-F714-replay-timestamp.md) | `pg_last_xact_replay_timestamp()` was always NULL |
+| [F715](bugs/bug-F715-drain-without-successor.md) | A drain succeeded although no other replica could load the data |
+| [F716](bugs/bug-F716-restored-row-groups.md) | A replica never loaded the row groups that a restore brought back |
+| [F717](bugs/bug-F717-partial-scan-of-sort-keys.md) | Reports on an enum, `char(n)`, `inet` or `interval` column were not aggregated by block |
+| [F801](bugs/bug-F801-dump-with-inserts-omits-rows.md) | `pg_dump --inserts` wrote no row of a table with `ADD PARTITION` |
+| [F802](bugs/bug-F802-dump-omits-added-partition.md) | A dump omitted a partition that was added after a catalog query |
+| [F803, V231](bugs/bug-F803-import-after-staging-table.md) | An import doubled the rows that had come through a staging table |
+| [F804](bugs/bug-F804-import-after-dump.md) | An import after a dump and restore loaded every file again |
+| [F805](bugs/bug-F805-import-into-restored-table.md) | An import into a restored table doubled its old files after a new one |
+| [F806](bugs/bug-F806-import-of-directory-marker.md) | Import took an empty directory marker as its input |
+| [F807](bugs/bug-F807-import-ignores-failed-listing.md) | Import ignored a failed listing of a Delta Lake log |
+| [F808](bugs/bug-F808-export-of-former-version.md) | An export of a former version had wrong values |
+| [F809](bugs/bug-F809-dump-confuses-partitions.md) | A dump has the rows of another table's partition |
+| [F810](bugs/bug-F810-exchange-invalidates-index.md) | An exchange made a finished index invalid, and a dump omitted it |
+| [F811](bugs/bug-F811-dump-has-two-positions.md) | A dump has the schemas of one position and the tables of another |
+| [F812](bugs/bug-F812-dump-of-table-without-partitions.md) | A partitioned table without partitions was dumped as an ordinary table |
+| [F813](bugs/bug-F813-import-into-partition-table.md) | An import into a partition table could not continue |
+| [F814](bugs/bug-F814-import-during-oid-collision.md) | A file loaded twice after an OID collision |
+| [F815](bugs/bug-F815-concurrent-import-of-changed-object.md) | A concurrent import skipped a changed object |
+| [F816](bugs/bug-F816-import-discards-parts-of-times.md) | Import discarded parts of times, intervals and array elements |
+| [F817](bugs/bug-F817-restore-removes-byte-order-mark.md) | A restore removed U+FEFF from a table's first value |
+| [F818](bugs/bug-F818-dump-of-default-with-keyword.md) | A default with a keyword operator did not restore |
+| [F819](bugs/bug-F819-dump-orders-domain-too-early.md) | A dump created a domain before a type that it uses |
+| [F820](bugs/bug-F820-role-dump-loses-memberships.md) | The documented dump of roles lost their memberships |
+| [F821](bugs/bug-F821-data-only-restore-and-foreign-keys.md) | The documented restore of large tables failed on a foreign key |
+| [F822](bugs/bug-F822-restore-of-replaced-not-null-column.md) | A dump was refused after a `NOT NULL` column had been renamed and replaced |
+| [F823](bugs/bug-F823-import-jobs-for-added-partitions.md) | `--jobs` was ignored for a table of `ADD PARTITION` |
+| [F901](bugs/bug-F901-deep-json-loop.md) | An operator on constructed JSON of over 500 levels never ended |
+| [F902](bugs/bug-F902-nested-domains.md) | A table with deeply nested domains was unreadable on other servers |
+| [F903](bugs/bug-F903-action-runs-as-caller.md) | A referential action ran with the caller's privileges |
+| [F904](bugs/bug-F904-lost-password-change.md) | A committed password change was lost |
+| [F905](bugs/bug-F905-truncate-restarts-foreign-sequence.md) | TRUNCATE restarted a sequence of another owner |
+| [F906](bugs/bug-F906-new-name-without-create.md) | A table gets a name in a schema without CREATE |
+| [F907](bugs/bug-F907-domain-checks-overflow-stack.md) | Domains whose constraints cast to each other overflowed the stack |
+| [F908](bugs/bug-F908-large-definition-aborts.md) | A table with many columns of a large domain aborted the primary |
+| [F909](bugs/bug-F909-catalogs-of-partition-tables.md) | The catalogs of many partition tables exhausted the memory |
+| [F910](bugs/bug-F910-held-cursors-exhaust-descriptors.md) | Held cursors could take all file descriptors |
+| [F911](bugs/bug-F911-ddl-ignores-timeout.md) | A long DDL statement ignores its timeout and blocks other connections |
+| [F912](bugs/bug-F912-version-cache-undercounts.md) | The cache of versions did not count the text of a definition |
+| [F913](bugs/bug-F913-past-snapshots-outside-budget.md) | The tables of AS OF positions are outside the memory budget |
+| [F914](bugs/bug-F914-user-types-never-freed.md) | Versions of enum types and domains were never freed |
+| [F916](bugs/bug-F916-inherited-sockets.md) | A credential_process could inherit a client's socket |
+| [G101](bugs/bug-G101-keyless-reference-deadlock.md) | References to a table without a primary key deadlocked with its insertions |
+| [G102](bugs/bug-G102-offset-rows-not-locked.md) | `FOR UPDATE` did not lock the rows that `OFFSET` skips |
+| [G301](bugs/bug-G301-sequence-limit-after-type-change.md) | NO MAXVALUE with a new type fails on a descending sequence |
+| [G302](bugs/bug-G302-malformed-intervals.md) | Malformed intervals are accepted |
+| [G303](bugs/bug-G303-generated-literal-follows-session.md) | A generated column that is a literal follows the session's zone |
+| [G304](bugs/bug-G304-in-list-after-char-change.md) | An IN list in a CHECK changed its meaning with char(n) |
+| [G305](bugs/bug-G305-whole-row-blocks-drop-column.md) | A view of a whole row blocks DROP COLUMN |
+| [G306](bugs/bug-G306-names-in-view-constants.md) | A name in a constant of a view does not follow a rename |
+| [G401](bugs/bug-G401-purges-stop-history-clock.md) | Frequent purges stop the clock of the history |
+| [G501](bugs/bug-G501-transfer-of-unlisted-partition.md) | Import and export denied that a partition table exists |
+| [G502](bugs/bug-G502-set-default-with-keyword.md) | `SET DEFAULT` refused `IS NULL`, `NOT LIKE` and `COLLATE` |
+| [G503](bugs/bug-G503-restore-of-interval-with-field.md) | PostgreSQL's dump of `interval '1' month` did not restore |
+| [G504](bugs/bug-G504-dump-of-sequence-in-cast.md) | A default `nextval(CAST('name' AS regclass))` was dumped without its schema |
+| [G601](bugs/bug-G601-stalled-candidate-replaces-slot.md) | The fence of a stalled candidate could replace an acknowledged slot |
+| [H101](bugs/bug-H101-table-from-query-mixes-versions.md) | CREATE TABLE AS took its columns and its rows from two versions |
+| [H102](bugs/bug-H102-copy-of-partition-mixes-versions.md) | COPY of a partition sent one version's columns with the next one's rows |
+| [H103](bugs/bug-H103-commit-dated-in-the-past.md) | A slow clock dates a commit before earlier ones |
+| [H104](bugs/bug-H104-replica-clock-decides-time.md) | A replica's own clock decides whether it has replayed a time |
+| [H105](bugs/bug-H105-termination-did-not-end-commit.md) | `pg_terminate_backend` did not end a commit whose uploads stalled |
+| [H106](bugs/bug-H106-past-cursor-is-not-pinned.md) | A cursor on the past does not defer the garbage of an expiry |
+| [H107](bugs/bug-H107-syntax-error-kept-effects.md) | A message with a syntax error kept the effects of its earlier statements |
+| [H108](bugs/bug-H108-table-from-past-parameter.md) | CREATE TABLE AS with a parameter as its position used today's columns |
+| [H201](bugs/bug-H201-copy-of-returned-rows.md) | COPY of returned rows used the types from before a wait |
+| [H203](bugs/bug-H203-date-is-read-as-interval.md) | The text of a date was accepted as an interval |
+| [H204](bugs/bug-H204-execute-of-held-cursor.md) | An Execute message for a held cursor crashed the server |
+| [H301](bugs/bug-H301-backup-with-lost-slot.md) | A backup that lacked a slot passed `verify`, and its promotion discarded the later commits |
+| [H302](bugs/bug-H302-restored-partition-is-hidden.md) | A restored partition hides behind the detached table |
+| [H303](bugs/bug-H303-import-invents-range-index.md) | Import gave rows the IDs of other rows, from a pandas `RangeIndex` |
+| [H304](bugs/bug-H304-restore-empties-replaced-column.md) | RESTORE PARTITION empties a column that has replaced one of its name |
+| [H305](bugs/bug-H305-import-reads-spark-interval.md) | Import read Spark's intervals as seconds |
+| [H306](bugs/bug-H306-restore-repeats-ids.md) | RESTORE repeats IDs after two restarts, for an unowned sequence, or in a recreated table |
+| [H307](bugs/bug-H307-restore-drops-moved-sequence.md) | RESTORE drops a sequence whose owning column is newer |
+| [H308](bugs/bug-H308-restore-of-nested-domain.md) | A table with a domain over a recreated type cannot be restored |
+| [H309](bugs/bug-H309-overlapping-backups.md) | Beside another run, `backup` said that the source was restored |
+| [H310](bugs/bug-H310-backup-with-lost-snapshot.md) | A backup with a lost or damaged snapshot or slot could not be repaired |
+| [H311](bugs/bug-H311-restore-repeats-constraint-name.md) | RESTORE gives a table two constraints of one name |
+| [H312](bugs/bug-H312-dump-after-restored-partition.md) | A dump omits the rows of a restored partition |
+| [H313](bugs/bug-H313-dump-omits-unfinished-index.md) | A dump omitted release 1's indexes until their rebuild had ended |
+| [H314](bugs/bug-H314-restored-backup-replays-later-primary.md) | A backup that was restored in place replayed a later primary's remaining slots |
+| [H401](bugs/bug-H401-endless-restarts-on-new-rows.md) | A statement that runs again as a whole never ended beside a writer of new rows |
+| [H402](bugs/bug-H402-for-update-starved-on-queue.md) | `LIMIT 1 FOR UPDATE` starved on a moving queue |
+| [H403](bugs/bug-H403-do-nothing-awaited-load.md) | `DO NOTHING` waited for a load of other rows |
+| [H404](bugs/bug-H404-unbounded-partition-bounds.md) | The bounds of a partition have no size limit |
+| [H405](bugs/bug-H405-create-table-as-truncates-parameter.md) | CREATE TABLE AS truncated a parameter that was cast to a domain |
+| [H406](bugs/bug-H406-do-nothing-awaited-one-writer.md) | `DO NOTHING` awaited only its first writer |
+| [H501](bugs/bug-H501-order-by-discards-input-order.md) | An outer ORDER BY with fewer keys discarded the order of a sorted subquery |
+| [H502](bugs/bug-H502-nextval-in-subquery-and-union.md) | nextval in a correlated subquery or in a UNION ALL was out of order |
+| [H503](bugs/bug-H503-subquery-precedes-serial-default.md) | A subquery of a one-row INSERT read the previous row's currval |
+| [H504](bugs/bug-H504-shared-term-precedes-guards.md) | A term that both sides of OR share ran before its guards |
+| [H505](bugs/bug-H505-long-series-fails.md) | A long generate_series failed under a window or with a volatile bound |
+| [H506](bugs/bug-H506-cast-to-domain-does-not-truncate.md) | `$1::varchar::domain` failed instead of truncating |
+| [H507](bugs/bug-H507-import-after-deleted-partition-entry.md) | After the entry of a partition table was deleted, an import into the parent skipped the file |
+| [H601](bugs/bug-H601-delete-keeps-lineage.md) | A purge follows a staging table that DELETE has emptied |
+| [H602](bugs/bug-H602-restore-moves-foreign-sequence.md) | RESTORE can exhaust the sequence of another user |
+| [H603](bugs/bug-H603-restored-tables-split-sequence.md) | A restored table and its staging table get different sequences |
+| [H604](bugs/bug-H604-restore-misses-owned-sequence.md) | RESTORE misses an owned sequence without a default, and a reversed one |
+| [H605](bugs/bug-H605-restore-advances-too-far.md) | RESTORE advances an unrelated sequence, or past a corrected setval |
+| [H606](bugs/bug-H606-unrecorded-rewrite-of-dropped-table.md) | RESTORE PARTITION misses a rewrite by release 3 across a drop |
+| [H607](bugs/bug-H607-restore-ignores-named-enum.md) | RESTORE misses more expressions over a recreated enum |
+| [H701](bugs/bug-H701-savepoint-undoes-setval.md) | ROLLBACK TO SAVEPOINT undid setval after an earlier ALTER SEQUENCE |
+| [H702](bugs/bug-H702-setval-after-alter-repeats-values.md) | nextval repeated values after ALTER SEQUENCE and setval in one transaction |
+| [H703](bugs/bug-H703-dump-with-owned-sequence-default.md) | ATTACH refuses a default that a dump gives the parent later |
+| [H704](bugs/bug-H704-only-reads-partitions.md) | FROM ONLY returns the rows of all partitions |
+| [H705](bugs/bug-H705-check-of-dropped-column-validated.md) | A type change validates a CHECK that its statement drops |
+| [H801](bugs/bug-H801-copy-of-damaged-backup.md) | A backup of a backup with a lost slot lacked the later commits |
+| [H802](bugs/bug-H802-fast-clock-postdates-commits.md) | One commit under a fast clock postdated the later ones |
+| [H803](bugs/bug-H803-restore-after-lost-counters.md) | RESTORE failed after the loss of the sequence counters |
+| [H804](bugs/bug-H804-damaged-identity-of-backup.md) | A damaged identity in the target stopped every backup |
+| [H805](bugs/bug-H805-slow-clock-after-last-commit.md) | A slow clock changed AS OF a time after the last commit |
+| [I01](bugs/bug-I01-header-match-empty-input.md) | `HEADER MATCH` accepts empty input |
+| [I02](bugs/bug-I02-rows-above-header.md) | Import skips rows above the header |
+| [I03](bugs/bug-I03-stray-quote-merges-rows.md) | Import merges rows at a stray quote |
+| [I04](bugs/bug-I04-file-changes-during-import.md) | Import commits a prefix of a truncated file |
+| [I05](bugs/bug-I05-shifted-fields.md) | Import shifts the fields of an overlong row |
+| [I06](bugs/bug-I06-import-outcome.md) | Import misreports its commit, and a retry doubles the rows |
+| [I07](bugs/bug-I07-empty-partition-name.md) | `--partition ""` appends |
+| [I08](bugs/bug-I08-import-discards-time.md) | Import discards a time of day or a UTC offset |
+| [I09](bugs/bug-I09-null-text-decides-notation.md) | The text of `--null` decides the notation |
+| [I10](bugs/bug-I10-converted-values-change.md) | Parquet floats and quoted `bytea` change on import |
+| [I11](bugs/bug-I11-ignored-and-unnamed-columns.md) | Import loads an ignored column, and drops an unnamed one |
+| [I12](bugs/bug-I12-total-rows.md) | A total row loads as data |
+| [I13](bugs/bug-I13-export-replaces-file.md) | Export replaces a file, its mode or a symbolic link |
+| [I14](bugs/bug-I14-large-parquet-batch.md) | Import aborts on a Parquet batch above 4 GiB |
+| [I15](bugs/bug-I15-refused-valid-files.md) | Import refuses listed numbers and some exported files |
+| [I16](bugs/bug-I16-float-text-staging-schema-partial-file.md) | Exponents in text, the staging schema, and a partial file |
+| [I20](bugs/bug-I20-repeated-header.md) | A repeated header loads as a row |
+| [I21](bugs/bug-I21-empty-file-in-directory.md) | Import skips the empty file of a failed export in a directory |
+| [I22](bugs/bug-I22-truncated-pipe.md) | Import commits the truncated output of a pipe |
+| [I30](bugs/bug-I30-escaped-file-null-word.md) | With escapes, `NULL` loads as text |
+| [I31](bugs/bug-I31-escaped-file-quotes.md) | `--escape backslash` strips quotes and merges rows |
+| [I32](bugs/bug-I32-escaped-file-values.md) | `--escape backslash` changes carriage returns, BLOBs and numeric escapes |
+| [I33](bugs/bug-I33-directory-loads-partial-export.md) | A directory import loads an unfinished export |
+| [I34](bugs/bug-I34-values-from-wrong-source.md) | Standard input takes values from the working directory, and `--columns` shifts fields |
+| [I41](bugs/bug-I41-stray-quote-without-typed-values.md) | A stray quote merges rows that have no typed values |
+| [I42](bugs/bug-I42-total-after-row-number.md) | A total loads after a row number, with `--null`, or with the sum 0 |
+| [I43](bugs/bug-I43-ignored-underscore-name.md) | `--ignore-column _id` discards `id` |
+| [I44](bugs/bug-I44-second-header-spelling.md) | A second header in another spelling or order loads as a row |
+| [I45](bugs/bug-I45-shift-after-ignored-column.md) | Fields shift after an ignored column, or below a trailing delimiter |
+| [I46](bugs/bug-I46-ordinary-files-refused.md) | Import refuses ordinary files of release 1 |
+| [I47](bugs/bug-I47-flipped-bit-resembles-torn-append.md) | The emulator takes a flipped bit for a torn append |
+| [I48](bugs/bug-I48-nohup-cluster-up.md) | SIGHUP ends `nohup fenceline cluster up` |
+| [I49](bugs/bug-I49-parquet-float-upgrade.md) | A Parquet FLOAT loads as another number than in release 1 |
+| [I50](bugs/bug-I50-row-with-colon-above-header.md) | A row above the header is skipped if its text ends with a colon |
+| [I51](bugs/bug-I51-transfer-edge-cases.md) | Import loads a rounded integer, and export fails in rare cases |
+| [I60](bugs/bug-I60-more-total-rows.md) | Import loaded the subtotals of a spreadsheet |
+| [I61](bugs/bug-I61-rounded-identifiers.md) | Import loaded rounded integers, and discarded a time of day |
+| [I62](bugs/bug-I62-concatenated-files.md) | Import lost or doubled the rows of concatenated or linked files |
+| [I63](bugs/bug-I63-refused-ordinary-files.md) | The fixes of I60 to I62 refused ordinary files |
+| [I90](bugs/bug-I90-subtotal-without-a-blank.md) | Import loaded all totals after a one-row subtotal without a blank |
+| [I91](bugs/bug-I91-total-labels.md) | Import loaded totals with punctuation or a rounding difference |
+| [I92](bugs/bug-I92-regressions-of-total-rules.md) | The fixes of I90 and I91 misjudged ordinary files |
+| [I120](bugs/bug-I120-grand-total-after-missed-subtotal.md) | Import loaded a grand total after a missed subtotal |
+| [I121](bugs/bug-I121-copy-text-with-other-delimiter.md) | Import stored the escapes of COPY's text format unless the delimiter was a tab |
+| [I122](bugs/bug-I122-export-without-mark.md) | Import refused an exported file with a path |
+| [J101](bugs/bug-J101-volatile-offset-evaluated-twice.md) | A volatile OFFSET or LIMIT was evaluated several times |
+| [J102](bugs/bug-J102-queue-worker-starves.md) | Among equal workers of `LIMIT 1 FOR UPDATE`, some got no job |
+| [J103](bugs/bug-J103-exclusion-blocks-unrelated-rows.md) | Beside a statement with many restarts, `SKIP LOCKED` skipped free rows |
+| [J104](bugs/bug-J104-stale-latest-read-without-lease.md) | A `latest` read without `lease` took a truncated slot for the end of the log |
+| [J105](bugs/bug-J105-purge-misses-loss-in-collection.md) | A purge leaves the blocks of a manifest whose loss only the collector has met |
+| [J106](bugs/bug-J106-uncommitted-bounds-outside-budget.md) | The definitions of an open transaction were outside the memory budget |
+| [J201](bugs/bug-J201-shared-commit-hides-copy.md) | Batches that share a commit let an import double restored rows |
+| [J202](bugs/bug-J202-rename-hides-copied-rows.md) | A rename beside ADD PARTITION lets an import double a rebuilt table's rows |
+| [J203](bugs/bug-J203-deleted-entry-leaves-counterpart.md) | The deletion of a partition's or a parent's entry leaves the other one |
+| [J204](bugs/bug-J204-parallel-restore-attaches-key-early.md) | `pg_restore --jobs` attached a partition's key before it existed |
+| [J205](bugs/bug-J205-domain-default-refuses-partition.md) | A dump did not restore if a partition's default replaced that of a domain |
+| [J206](bugs/bug-J206-large-restore-checks-old-rows.md) | The documented restore of large tables failed on a `NOT VALID` check |
+| [J207](bugs/bug-J207-entries-of-dropped-namesake.md) | After a dump, an import skips the files of a dropped table of the same name |
+| [J208](bugs/bug-J208-key-column-usage-is-quadratic.md) | `key_column_usage` took quadratic time in the number of tables |
+| [J209](bugs/bug-J209-restore-drops-partition-default.md) | A restore silently dropped a partition's own default |
+| [J211](bugs/bug-J211-overlapping-imports-refused.md) | Overlapping imports into two tables refuse every later one |
+| [J301](bugs/bug-J301-purge-misses-moved-rows.md) | A purge misses the staging table of rows that moved between partitions |
+| [J302](bugs/bug-J302-early-purge-ends-orphan-search.md) | An early purge keeps a later one from erasing the objects of a damaged table |
+| [J303](bugs/bug-J303-restore-takes-foreign-sequence.md) | A restored table takes a copy of its sequence that another user owns |
+| [J304](bugs/bug-J304-restore-follows-namesake-sequence.md) | RESTORE advances a sequence past an unrelated one that has had its name |
+| [J305](bugs/bug-J305-restored-tables-split-sequence.md) | Restored tables that shared a sequence return the same IDs |
+| [J306](bugs/bug-J306-restore-misses-rewrite-of-release-3.md) | RESTORE PARTITION misses some rewrites by release 3 |
+| [J307](bugs/bug-J307-damaged-unused-tree-blocks-purge.md) | A damaged unused manifest makes each purge of its table fail |
+| [J401](bugs/bug-J401-subquery-overtakes-sequence-call.md) | A subquery read the previous row's currval |
+| [J402](bugs/bug-J402-type-change-validates-dropped-constraints.md) | A type change validated keys and generated columns that its statement drops |
+| [J403](bugs/bug-J403-second-setval-repeats-values.md) | A second setval after ALTER SEQUENCE repeated the values of other sessions |
+| [J404](bugs/bug-J404-filter-reorders-function-rows.md) | A filter reordered the rows of a set-returning function |
+| [J405](bugs/bug-J405-elements-copy-their-document.md) | jsonb_array_elements in FROM needed a copy of the document for each element |
+| [J501](bugs/bug-J501-time-before-next-commit.md) | A time between a step back of the clock and the next commit was not refused |
+| [J502](bugs/bug-J502-wrong-date-at-takeover.md) | A wrong `Date` during a takeover overruled a correct clock |
+| [J503](bugs/bug-J503-late-upload-of-failed-statement.md) | A late upload of a failed statement kept an erased value |
+| [J504](bugs/bug-J504-blocks-of-returned-manifest.md) | A backup lacked the blocks of a returned manifest |
+| [J601](bugs/bug-J601-lock-timeout-skips-free-rows.md) | With a `lock_timeout`, `SKIP LOCKED` skipped free rows |
+| [J602](bugs/bug-J602-exclusion-causes-deadlocks.md) | Queue workers got 40P01 beside a producer that updates their counter |
+| [J603](bugs/bug-J603-nowait-prolongs-exclusion.md) | Beside a worker with `NOWAIT`, a statement restarted for ever and delayed all other writers |
+| [J604](bugs/bug-J604-restore-drops-nextval-default.md) | A restore dropped a partition's `nextval` default without a warning |
+| [J605](bugs/bug-J605-domains-outside-budget.md) | Domains were outside the memory budget and the version cache |
+| [J606](bugs/bug-J606-transaction-keeps-versions-outside-budget.md) | An open transaction kept evicted table versions outside the budget |
+| [J701](bugs/bug-J701-restore-ignores-setval-of-restored-rows.md) | RESTORE ignores the setval that followed the load of the restored rows |
+| [J702](bugs/bug-J702-drop-and-restore-in-one-transaction.md) | DROP TABLE and RESTORE in one transaction repeat IDs |
+| [J703](bugs/bug-J703-owned-successor-splits-sequence.md) | A column's new sequence splits a shared one at a restore |
+| [J704](bugs/bug-J704-restore-spreads-wrong-default.md) | RESTORE takes the serial sequence of an unrelated table |
+| [J705](bugs/bug-J705-restore-undoes-restart-after-setval.md) | RESTORE exhausts a sequence whose setval to the limit was corrected |
+| [J706](bugs/bug-J706-cached-view-plan-keeps-name.md) | A cached plan misses the rename of a table in a view's constant |
+| [J707](bugs/bug-J707-whole-row-in-aliased-join.md) | The whole row of a table in a join with an alias shows a dropped column |
+| [J708](bugs/bug-J708-confirmation-copies-discarded-file.md) | The statement in import's error confirms a discarded file |
+| [J709](bugs/bug-J709-purge-of-partition-with-namesake.md) | The purge of a dropped partition's name misses it if a table has also had that name |
+| [J710](bugs/bug-J710-corrupt-read-deletes-live-blocks.md) | One corrupt read lets a purge delete the blocks of another table |
+| [J711](bugs/bug-J711-corrupt-reads-leave-erased-value.md) | A purge leaves the blocks of a manifest that reads as corrupt only in its plan |
+| [J712](bugs/bug-J712-rewrite-beside-row-change.md) | RESTORE PARTITION misses a rewrite by release 3 beside a TRUNCATE or a first INSERT |
+| [J801](bugs/bug-J801-unused-subquery-refuses-sequence-call.md) | The check of J401 refuses statements that had the right answer |
+| [J802](bugs/bug-J802-assigned-subquery-overtakes-sequence-call.md) | An assigned subquery or a WITH query read the previous currval |
+| [J803](bugs/bug-J803-json-elements-lack-value-column.md) | The column of jsonb_array_elements in FROM was not named value |
+| [J804](bugs/bug-J804-update-expands-unjoined-documents.md) | UPDATE ... FROM expanded documents that join no target row |
+| [J805](bugs/bug-J805-using-cannot-read-cascaded-column.md) | USING could not read a generated column whose input its statement drops |
+| [J901](bugs/bug-J901-for-share-prolongs-exclusion.md) | Beside a worker with `FOR SHARE`, a statement restarted for ever and delayed all other writers |
+| [J902](bugs/bug-J902-restore-after-lost-counters-repeats-ids.md) | After the loss of the counters, RESTORE left a sequence below the restored rows |
+| [J903](bugs/bug-J903-transactions-keep-versions.md) | Many open transactions kept evicted table versions outside the budget |
+| [J904](bugs/bug-J904-domains-take-twice-their-size.md) | A domain took twice its counted size |
+| [J951](bugs/bug-J951-corrupt-reads-of-former-version.md) | Two corrupt reads of a former manifest let a purge keep the value |
+| [J952](bugs/bug-J952-candidates-start-together.md) | Candidates that started together exceeded the request limit |
+| [K101](bugs/bug-K101-returned-object-not-backed-up.md) | An object that returned to the source never reached the backup |
+| [K102](bugs/bug-K102-blocked-backup-never-ends.md) | A backup of a busy source with a damaged object never gave up |
+| [K103](bugs/bug-K103-replica-of-damaged-backup.md) | A replica of a backup with a lost slot answered from before the gap |
+| [K104](bugs/bug-K104-purge-counted-before-sweep.md) | A purge was counted before the sweep of a crashed primary's uploads |
+| [K201](bugs/bug-K201-lastval-ignores-drop-and-revoke.md) | lastval ignored the removal of its sequence and of the privilege |
+| [K202](bugs/bug-K202-order-of-in-comparisons.md) | IN compared a volatile operand in another order than PostgreSQL |
+| [K203](bugs/bug-K203-with-ties-skips-unlocked-rows.md) | FOR UPDATE with WITH TIES did not lock the rows that OFFSET skips |
+| [K204](bugs/bug-K204-window-loses-order-of-peers.md) | first_value over a window lost the order of a sorted input |
+| [K301](bugs/bug-K301-deleted-staging-entries.md) | An import doubled the rows of a staging table whose entries were deleted |
+| [K302](bugs/bug-K302-purge-of-partition-of-dropped-table.md) | The purge of a dropped table's partition succeeds and purges nothing |
+| [K303](bugs/bug-K303-history-of-dropped-schema.md) | An unqualified name misses the history of a dropped schema |
+| [K304](bugs/bug-K304-restore-refused-after-key-of-release-3.md) | RESTORE PARTITION is refused after release 3 has added a key |
+| [K305](bugs/bug-K305-generated-key-name-repeats.md) | A generated key name repeats that of another constraint |
+| [K306](bugs/bug-K306-default-blocks-restart.md) | An open CREATE TABLE ... LIKE blocks the restart of its source's sequence |
+| [K307](bugs/bug-K307-restored-identity-keeps-narrow-sequence.md) | A restored identity column keeps a narrower sequence |
+| [K308](bugs/bug-K308-restore-of-partition-table-names-no-parent.md) | RESTORE TABLE says that a partition did not exist |
+| [K309](bugs/bug-K309-moved-rows-without-history.md) | Without a history, a running import missed rows that arrived from another table |
+| [K310](bugs/bug-K310-restore-without-usage-repeats-ids.md) | A restore by an owner without USAGE leaves a sequence that repeats IDs |
+| [K311](bugs/bug-K311-restored-sequence-beyond-limit.md) | A restored sequence shows a last_value beyond its limit |
+| [K401](bugs/bug-K401-map-pages-outside-the-cache.md) | Table versions held map pages that no cache counted |
+| [K501](bugs/bug-K501-json-functions-outside-budget.md) | JSON functions expanded a value outside the memory budget |
+| [K502](bugs/bug-K502-error-message-outside-budget.md) | An error that quoted a large value took 40 times its size |
+| [K503](bugs/bug-K503-upsert-of-former-key.md) | An upsert that changed a key refused a later row with the former key |
+| [L01](bugs/bug-L01-unconfirmed-renewals.md) | A holder with slow writes kept the standby out |
+| [L02](bugs/bug-L02-endless-log-read.md) | A read of the log never ended under steady commits |
+| [L03](bugs/bug-L03-uploads-delay-lease.md) | Write load cost the primary its lease |
+| [L04](bugs/bug-L04-long-deletion.md) | A deletion of over 60 s stopped collection |
+| [L05](bugs/bug-L05-damaged-lease-or-checkpoint.md) | A damaged `lease` or `checkpoint` left no primary and no message |
+| [L06](bugs/bug-L06-former-primary-sqlstate.md) | A former primary answered writes with 40001 or 0A000 |
+| [L07](bugs/bug-L07-primary-follows-itself.md) | A restarted primary followed itself |
+| [L08](bugs/bug-L08-credential-process.md) | A stalled `credential_process` ended all reloads |
+| [L09](bugs/bug-L09-users-not-loaded.md) | A store outage stopped a replica that had not read the users |
+| [L10](bugs/bug-L10-large-slot.md) | A slot that took two lease periods to download was unreadable |
+| [L11](bugs/bug-L11-switchover.md) | A draining standby took the lease, and a switchover failed between lease periods |
+| [L12](bugs/bug-L12-catalog-query-starves-writes.md) | A catalog query on a cold primary made writes fail |
+| [L13](bugs/bug-L13-join-waits-twice.md) | A join waited twice in a store outage |
+| [L20](bugs/bug-L20-drain-with-full-disk.md) | A full cache disk blocked a drain |
+| [L21](bugs/bug-L21-drain-with-unloadable-piece.md) | A piece that no next owner could load blocked a drain |
+| [L22](bugs/bug-L22-pieces-without-fill.md) | A replica restarted with `--warm-cache=false` never evicted its pieces |
+| [L23](bugs/bug-L23-renamed-option-variable.md) | `FENCELINE_INDEX_SUMMARY_INTERVAL` was ignored |
+| [L24](bugs/bug-L24-drain-refused-after-join.md) | A drain was refused just after a replica joined |
+| [L30](bugs/bug-L30-execute-on-former-primary.md) | A former primary answered EXECUTE of a write with 40001 |
+| [L31](bugs/bug-L31-catalog-query-starves.md) | A catalog query starved behind lookups |
+| [L32](bugs/bug-L32-drain-with-nearly-full-disk.md) | A nearly full cache disk still blocked a drain |
+| [L33](bugs/bug-L33-drain-ends-early.md) | A drain ended early after a full disk had recovered |
+| [L53](bugs/bug-L53-slow-uploads-in-queue.md) | The upload queue made commits time out on a store with slow writes |
+| [L57](bugs/bug-L57-idle-damaged-checkpoint.md) | No candidate took over while `checkpoint` was damaged |
+| [L58](bugs/bug-L58-release-1-primary-not-forgotten.md) | A cleanly stopped primary of release 1 is never forgotten |
+| [L59](bugs/bug-L59-latest-with-slow-reads.md) | `latest` timed out on a replica with slow store reads under steady commits |
+| [L60](bugs/bug-L60-cluster-up-lease-in-file.md) | `cluster up` ignored a long lease period in a configuration file |
+| [L70](bugs/bug-L70-uploads-exhaust-file-descriptors.md) | Slow uploads used every file descriptor |
+| [L71](bugs/bug-L71-denied-block-is-not-logged.md) | Nothing reported why a drain waited for a block that the store denies |
+| [L80](bugs/bug-L80-drain-waits-for-absent-replica.md) | A drain waited for the grace period of another replica |
+| [L81](bugs/bug-L81-full-disk-under-updates.md) | A full disk blocked a drain while a table was updated |
+| [L82](bugs/bug-L82-concurrent-drains.md) | Refused drains took effect, and stopped the planning |
+| [L85](bugs/bug-L85-takeover-timeout-after-release-1.md) | After a primary of release 1, a damaged `checkpoint` made every takeover time out |
+| [L88](bugs/bug-L88-drain-without-other-replica.md) | A drain stopped the planning after the last other replica died |
+| [L89](bugs/bug-L89-drain-after-restart.md) | A drain used the state from before a replica's restart |
+| [L90](bugs/bug-L90-start-during-snapshot-repair.md) | A server that started before the repair of a snapshot exited |
+| [L91](bugs/bug-L91-stop-with-undecided-commits.md) | A stopping primary closed the connections of undecided commits without an error |
+| [L92](bugs/bug-L92-damaged-first-fence.md) | A damaged first fence prevented every start, `verify` and `reincarnate` |
+| [L93](bugs/bug-L93-live-objects-as-orphans.md) | `verify` listed live objects as orphans |
+| [L94](bugs/bug-L94-missing-block-stops-migration.md) | One missing block stopped a table's migration, which repeated its work for ever |
+| [L100](bugs/bug-L100-retry-of-undone-drain.md) | The retry of an undone drain succeeded without another replica |
+| [L101](bugs/bug-L101-report-of-cancelled-drain.md) | The retry of an undone drain succeeded after a quick restart |
+| [M01](bugs/bug-M01-aggregate-destructors-abort.md) | A GROUP BY beyond the memory budget aborted the server |
+| [M02](bugs/bug-M02-oid-array-aborts.md) | A negative oid in a binary array aborted the server |
+| [M03](bugs/bug-M03-unknown-array-aborts.md) | PREPARE with the type unknown[] aborted the server |
+| [M04](bugs/bug-M04-aggregate-states-leak.md) | A GROUP BY that was not read to its end leaked its states |
+| [M05](bugs/bug-M05-allocations-outside-budget.md) | Small requests took gigabytes outside the budget |
+| [M06](bugs/bug-M06-refusals-lower-engine-limit.md) | Refused statements lowered the engine's memory limit |
+| [M07](bugs/bug-M07-throwing-operator-new.md) | operator new threw inside DuckDB |
+| [M08](bugs/bug-M08-canceled-aggregates-keep-budget.md) | Canceled ordered aggregates kept part of the budget |
+| [M09](bugs/bug-M09-minimum-timestamp-array.md) | A timestamptz[] parameter at the minimum closed the connection |
+| [M20](bugs/bug-M20-any-ignores-timeout.md) | A comparison with a long array ignored the timeout |
+| [M21](bugs/bug-M21-sort-keys-ignore-timeout.md) | ORDER BY with 100,000 keys ignored the timeout |
+| [M40](bugs/bug-M40-restarted-aggregates-leak-budget.md) | max(text) in a restarted or limited GROUP BY used up the budget |
+| [M41](bugs/bug-M41-window-loses-frame-rows.md) | A window aggregate with a tracked state omitted rows of its frame |
+| [M42](bugs/bug-M42-array-operators-ignore-timeout.md) | &&, @> and LIKE used a core long after the timeout |
+| [M43](bugs/bug-M43-cost-of-counted-values.md) | max(text) was slow, and a 4 MB array was refused |
+| [M44](bugs/bug-M44-long-row-lookups-fail-each-other.md) | Concurrent lookups of long rows failed each other instead of waiting |
+| [M60](bugs/bug-M60-resident-size-exceeds-bound.md) | Large reports made a server exceed its documented memory |
+| [M61](bugs/bug-M61-read-after-write-does-not-wait.md) | A query in a transaction that had written did not wait for memory |
+| [M62](bugs/bug-M62-refused-reallocation-leaks-budget.md) | Concurrent reports leaked the memory budget |
+| [M63](bugs/bug-M63-idle-cursor-keeps-result-reservation.md) | An idle cursor kept the reservation for a long row that it had sent |
+| [M90](bugs/bug-M90-cursor-rows-outside-grant.md) | A cursor that had waited for memory failed with 53200 |
+| [M91](bugs/bug-M91-merge-holds-all-rows.md) | MERGE held all its changed rows in memory |
+| [M92](bugs/bug-M92-result-buffer-undercounts.md) | A scan of scattered or long rows failed with 53200 |
+| [M93](bugs/bug-M93-update-from-holds-all-rows.md) | UPDATE ... FROM and DELETE ... USING hold all their rows in memory |
+| [M94](bugs/bug-M94-index-builds-outside-budget.md) | Index builds exceeded the documented memory |
+| [M100](bugs/bug-M100-primary-key-joins-in-another-order.md) | An UPDATE with joins by primary keys held its rows, depending on the order of FROM |
+| [N02](bugs/bug-N02-part-of-a-table-with-a-log.md) | Import loaded deleted rows from a part of a table with a transaction log |
+| [N03](bugs/bug-N03-hybrid-calendar.md) | Import shifted early dates of Spark and Hive |
+| [N04](bugs/bug-N04-alter-table-only.md) | ALTER TABLE ONLY changed the partitions |
+| [N05](bugs/bug-N05-truncated-file-replaces-partition.md) | A truncated file replaced a partition |
+| [N06](bugs/bug-N06-refused-object-stops-collection.md) | One refused object stopped all garbage collection |
+| [N07](bugs/bug-N07-recursive-reference-in-order-by.md) | A recursive query that names itself in ORDER BY closed the connection |
+| [N08](bugs/bug-N08-exists-over-unbounded-recursion.md) | EXISTS over an unbounded recursion ran until the timeout |
+| [N09](bugs/bug-N09-expired-token.md) | An expired token reloaded no credentials |
+| [N10](bugs/bug-N10-transient-store-responses.md) | One 409 or 408 on an upload failed the transaction |
+| [N11](bugs/bug-N11-changing-dns-answers.md) | Under 503s, changing DNS answers discarded the connections |
+| [N12](bugs/bug-N12-idle-tls-connections.md) | An idle TLS connection took 101 KiB outside the budget |
+| [N13](bugs/bug-N13-fill-omits-index-filters.md) | The fill omitted the filters of a divided index shard |
+| [N14](bugs/bug-N14-lookups-fail-changes.md) | Lookups on a replica make changes on an idle primary fail |
+| [N15](bugs/bug-N15-latest-reads-bypass-limit.md) | `latest` reads bypass the request limit |
+| [N16](bugs/bug-N16-scan-quota-stays-zero.md) | A replica that loses the primary keeps a scan quota of zero |
+| [N17](bugs/bug-N17-reconnect-storm.md) | A reconnect storm of TLS clients never ended |
+| [N18](bugs/bug-N18-concurrent-index-blocks-writers.md) | `CREATE INDEX CONCURRENTLY` blocked writers |
+| [N19](bugs/bug-N19-erasure.md) | deleted values stay in the bucket and in caches |
+| [N20, N21, N22, N23](bugs/bug-N20-N23-driver-statements.md) | Drivers that could not connect, and errors without fields |
+| [O01](bugs/bug-O01-benchmark-passes-without-replicas.md) | The benchmark passes after every replica has died |
+| [O02](bugs/bug-O02-cluster-up-forgets-options.md) | A second `cluster up` forgot its options |
+| [O03](bugs/bug-O03-copied-cluster-directory.md) | `cluster down` on a copy stopped the original |
+| [O04](bugs/bug-O04-write-dsn-hangs.md) | The write DSN hung behind a frozen primary |
+| [O05](bugs/bug-O05-verify-without-store.md) | `verify` waited for ever for an unreachable store |
+| [O06](bugs/bug-O06-cluster-up-signals-and-races.md) | `cluster up` ignored signals, and raced `start-node` |
+| [O07](bugs/bug-O07-invalid-configuration.md) | An invalid configuration started a server |
+| [O08](bugs/bug-O08-permission-to-delete.md) | A candidate started without the permission to delete |
+| [O09](bugs/bug-O09-metrics-omit-failures.md) | Metrics omitted denied requests and refused connections |
+| [O10](bugs/bug-O10-benchmark-exit-status.md) | The benchmark passes without a job or a report |
+| [O11](bugs/bug-O11-cluster-up-long-lease.md) | `cluster up` timed out before a long lease expired |
+| [O12](bugs/bug-O12-cluster-processes.md) | `cluster up` left added replicas running, and `start-node` reported another cluster |
+| [O90](bugs/bug-O90-cluster-relative-paths.md) | `cluster` saved relative paths of server options |
+| [O91](bugs/bug-O91-foreground-up-survives-down.md) | A foreground `cluster up` survived `cluster down` |
+| [O92](bugs/bug-O92-cluster-deletes-foreground-directory.md) | The fix of O91 deleted a directory named `foreground` |
+| [O120](bugs/bug-O120-refill-setting-in-rolling-restart.md) | A rolling restart kept or lost `fenceline_set_refill(false)`, depending on its timing |
+| [O121](bugs/bug-O121-refill-pause-after-cold-start.md) | A paused refill outlived a cold start that a takeover followed at once |
+| [O122](bugs/bug-O122-refill-pause-and-replica-without-plan.md) | A replica without a plan ended a paused refill in a rolling restart |
+| [P101](bugs/bug-P101-key-locks-outside-budget.md) | The key locks of one transaction had no limit, and were outside the budget |
+| [P102](bugs/bug-P102-savepoint-rows-outside-budget.md) | The row versions that savepoints keep were outside the budget |
+| [P104](bugs/bug-P104-constraint-mode-follows-name.md) | SET CONSTRAINTS applies to a name instead of its constraint |
+| [P105](bugs/bug-P105-index-renamed-during-build.md) | CREATE INDEX CONCURRENTLY reports a renamed index as dropped |
+| [P151](bugs/bug-P151-with-query-printed-as-expansion.md) | `pg_get_viewdef` printed invalid SQL for a nested `WITH` query with a column list and `_array_elements` in its name |
+| [P152](bugs/bug-P152-printed-expansion-without-value.md) | A view of release 3 with a JSON expansion and without the word `value` could print with another meaning |
+| [P154](bugs/bug-P154-restore-after-unknown-forward-setval.md) | An open RESTORE repeats values after a forward setval with an unknown outcome |
+| [P155](bugs/bug-P155-another-index-takes-the-awaited-name.md) | CREATE INDEX CONCURRENTLY returns early if another index takes its name |
+| [P201, P404](bugs/bug-P201-partition-replaced-in-one-transaction.md) | An import skipped the files of a partition that one transaction had replaced |
+| [P202](bugs/bug-P202-parameter-status-during-copy.md) | A large COPY from Go's lib/pq lost its connection |
+| [P203](bugs/bug-P203-error-after-bind-complete.md) | postgres.js keeps a statement whose result columns have changed |
+| [P251](bugs/bug-P251-restore-during-purge.md) | A purge left the value if a receiver was restored meanwhile |
+| [P252](bugs/bug-P252-files-exchanged-back.md) | A purge left the value if the files were exchanged back after `VACUUM FULL` |
+| [P253](bugs/bug-P253-receiver-restored-by-release-3.md) | A purge missed a detached partition that release 3 had restored, once that history had expired |
+| [P255](bugs/bug-P255-files-pass-empty-staging-table.md) | A purge left the value if the files passed through an empty staging table meanwhile |
+| [P301](bugs/bug-P301-backup-of-diverged-copy.md) | A backup of a copy takes the original's objects for its own |
+| [P302](bugs/bug-P302-partly-deleted-backup-target.md) | A backup accepts a target whose first listed object was just deleted |
+| [P303](bugs/bug-P303-backup-lag-follows-wall-clock.md) | The backup's lag is wrong after a takeover by a candidate with another wall clock |
+| [P304](bugs/bug-P304-receivers-of-release-3.md) | A purge misses a table that has received a partition under release 3 |
+| [P305](bugs/bug-P305-printed-view-of-release-3.md) | The printed definition of a view of release 3 gave `value` another meaning |
+| [P401](bugs/bug-P401-received-files-move-during-purge.md) | A purge misses received files that move while it waits for their lock |
+| [P402](bugs/bug-P402-lastval-before-write-of-another-sequence.md) | lastval before a nextval for several rows keeps its first value |
+| [P403](bugs/bug-P403-write-in-correlated-subquery.md) | nextval in a correlated subquery is not ordered with the reads |
+| [P405](bugs/bug-P405-guard-of-expansion-after-comma.md) | WHERE does not guard a JSON expansion after a comma in a correlated query |
+| [P406](bugs/bug-P406-several-rows-at-sequence-limit.md) | Two rows at the limit make RESTORE exhaust a sequence |
+| [P501](bugs/bug-P501-restore-changes-shared-sequence.md) | RESTORE after DROP TABLE aborted the primary if another table owned a copy of the sequence |
+| [P502](bugs/bug-P502-successor-with-another-name.md) | RESTORE repeats concurrent values if the new sequence has another name |
+| [P503](bugs/bug-P503-suggested-restore-lacks-quotes.md) | The suggested RESTORE lacks quotes and a schema, and a NOT NULL of a domain is not listed |
+| [P601](bugs/bug-P601-ordinary-ids-in-the-margin.md) | RESTORE repeats IDs that lie near the limit of their sequence |
+| [P603](bugs/bug-P603-index-takes-the-name-of-a-dropped-one.md) | CREATE INDEX CONCURRENTLY loses an index that takes the name of a dropped one |
+| [P604](bugs/bug-P604-copy-of-a-full-sequence.md) | A restored copy of a full sequence repeats the IDs of a numeric column |
+| [P605](bugs/bug-P605-lastval-below-a-limited-sort.md) | lastval runs before a sort with LIMIT |
+| [P701](bugs/bug-P701-early-duplicate-acknowledges-commit.md) | A retry got 23505 for a commit that the lease did not record yet |
+| [P702](bugs/bug-P702-closed-client-of-waiting-copy.md) | The closed client of a waiting COPY kept its locks for 6 s |
+| [P703](bugs/bug-P703-wide-statements-fill-type-registry.md) | Multi-row statements filled the record of parameter types |
+| [P704](bugs/bug-P704-savepoints-cause-uploads.md) | Once unreleased savepoints keep an eighth of the budget, each small change uploads a block |
+| [P705](bugs/bug-P705-slots-of-diverged-copy.md) | The original's slots follow the last slot of a copy's backup |
+| [P706](bugs/bug-P706-markers-of-renamed-files.md) | Commit markers refused a decompressed file, and missed a symbolic link |
+| [P801](bugs/bug-P801-purge-follows-every-new-transfer.md) | A purge never ends while a job transfers partitions |
+| [P802](bugs/bug-P802-dropped-column-marks-later-loads.md) | After `DROP COLUMN` on a staging table, its purge ends the history of every table that it loads |
+| [P803](bugs/bug-P803-included-parent-keeps-received-files.md) | A purge that includes a former parent does not rewrite the files that this parent has received |
+| [P804](bugs/bug-P804-update-of-all-rows-clears-sources.md) | Without a history, a purge misses a value that a receiver deletes after an `UPDATE` of all its rows |
+| [P805](bugs/bug-P805-no-object-identifies-the-database.md) | Without `identity`, `checkpoint` and `lease`, `reincarnate` fails with a bare 404 |
+| [P901](bugs/bug-P901-sort-by-unnest-after-nextval.md) | A volatile query that sorts by unnest is refused after a nextval |
+| [P902](bugs/bug-P902-emptied-staging-table-of-release-3.md) | A purge ends the history of a table that has only shared a staging table |
+| [P903](bugs/bug-P903-indirect-receivers-of-release-3.md) | A purge misses some receivers of release 3 once the transfer has expired |
+| [P904](bugs/bug-P904-partition-dropped-under-temporary-name.md) | An import skipped the files of a partition that was dropped while its table had a temporary name |
+| [P905](bugs/bug-P905-mode-passes-to-a-key-of-a-new-column.md) | A SET CONSTRAINTS mode passes to the key that replaces one of a dropped column |
+| [Q01](bugs/bug-Q01-window-over-many-partitions.md) | A window aggregate over a million partitions is wrong |
+| [Q02](bugs/bug-Q02-parameter-type-inference.md) | A parameter gets its type from the wrong use |
+| [Q03](bugs/bug-Q03-default-literal-time-zone.md) | A timestamptz literal in a default follows the inserting session |
+| [Q04](bugs/bug-Q04-parameter-type-modifier.md) | PREPARE applies the precision of a parameter type |
+| [Q05](bugs/bug-Q05-rollup-of-nested-keys.md) | ROLLUP gives a subtotal the wrong key |
+| [Q06](bugs/bug-Q06-session-zone-abbreviations.md) | CST in Asia/Shanghai is read as Chicago time |
+| [Q07](bugs/bug-Q07-order-of-large-subquery.md) | json_agg over a large sorted subquery loses the order |
+| [Q08](bugs/bug-Q08-upsert-checks.md) | An upsert gives a false 21000, and skips a NOT NULL check |
+| [Q09](bugs/bug-Q09-join-before-lateral.md) | A join before LEFT JOIN LATERAL becomes a cross product |
+| [Q10](bugs/bug-Q10-in-list-as-join.md) | An IN list of five constants fails in a shared WITH query, and escapes CASE |
+| [Q11](bugs/bug-Q11-prepared-result-type.md) | CREATE INDEX breaks a prepared sum |
+| [Q12](bugs/bug-Q12-alter-table-order.md) | The actions of one ALTER TABLE run in another order |
+| [Q13](bugs/bug-Q13-date-in-repeated-midnight.md) | A date compared with an instant in a repeated midnight hour |
+| [Q14](bugs/bug-Q14-exchange-zero-defaults.md) | An exchange swaps the defaults 0 and -0 |
+| [Q15](bugs/bug-Q15-clock-functions.md) | uuidv7() does not ascend, and clock_timestamp() is constant in a batch |
+| [Q16](bugs/bug-Q16-listed-differences.md) | Different answers were documented instead of fixed |
+| [Q17](bugs/bug-Q17-filter-and-sort-keys.md) | FILTER does not guard sort keys |
+| [Q18](bugs/bug-Q18-invalid-default.md) | An invalid default is accepted |
+| [Q19](bugs/bug-Q19-settings-without-effect.md) | Four settings are accepted without their effect |
+| [Q20](bugs/bug-Q20-false-errors.md) | AKST is unknown, and the array limit counts a batch |
+| [Q21](bugs/bug-Q21-range-frame-key.md) | RANGE with an offset over a subquery gives XX000 |
+| [Q22](bugs/bug-Q22-mode-of-constant.md) | mode() of a constant fails |
+| [Q23](bugs/bug-Q23-volatile-join-conditions.md) | Volatile conditions are merged or repeated |
+| [Q24](bugs/bug-Q24-computed-offset.md) | OFFSET with a subquery is refused |
+| [Q25](bugs/bug-Q25-nested-lateral-joins.md) | A join of LATERAL items after a comma matches the wrong rows |
+| [Q26](bugs/bug-Q26-internal-errors-of-subqueries.md) | Two forms of correlated subqueries fail with an internal error |
+| [Q40](bugs/bug-Q40-lookup-limit-loses-rows.md) | A lookup with concurrent index scans loses rows |
+| [Q42](bugs/bug-Q42-exists-with-set-returning-call.md) | EXISTS on the lookup path ignores a set-returning function |
+| [Q43](bugs/bug-Q43-distinct-separators.md) | string_agg with DISTINCT ignores the separator on the lookup path |
+| [Q44](bugs/bug-Q44-array-comparison-of-outer-column.md) | LIKE ANY or > ALL of an array fails if it reads an outer column |
+| [Q45](bugs/bug-Q45-session-state-in-lambdas.md) | A report gets another session's cached result |
+| [Q46](bugs/bug-Q46-outer-columns-in-joins-and-windows.md) | An outer column in an outer join or a window works only on the lookup path |
+| [Q47](bugs/bug-Q47-shared-aggregate-order.md) | One aggregate's ORDER BY reorders the input of another |
+| [Q48](bugs/bug-Q48-name-and-oid-casts.md) | Casts to name and oid, and the order of two errors |
+| [Q51](bugs/bug-Q51-array-comparison-in-from.md) | LIKE ANY fails in LATERAL VALUES and in a function in FROM |
+| [Q52](bugs/bug-Q52-continued-default-literal.md) | A default repeats the continuation of its literal |
+| [Q53](bugs/bug-Q53-character-in-lists.md) | A character parameter in an IN list matches other rows |
+| [Q54](bugs/bug-Q54-bare-offset-abbreviation.md) | AT TIME ZONE '+03' changes its sign under TimeZone '-03:00' |
+| [Q55](bugs/bug-Q55-date-offset-and-distinct-on.md) | An offset after a date with slashes, two field orders, and DISTINCT ON |
+| [Q60](bugs/bug-Q60-character-padding-in-aggregates.md) | min and max of a character parameter drop its padding |
+| [Q61](bugs/bug-Q61-hyphen-after-date.md) | A time after a date and a hyphen is read as a UTC offset |
+| [Q62](bugs/bug-Q62-array-comparison-in-update-from.md) | LIKE ANY of an outer column fails in the FROM of an UPDATE |
+| [Q63](bugs/bug-Q63-range-frame-omits-peers.md) | A RANGE frame omits peers of a huge, infinite or NaN key |
+| [Q64](bugs/bug-Q64-outer-condition-runs-first.md) | A condition on a subquery's column fails for rows that the subquery rejects |
+| [Q65](bugs/bug-Q65-parameter-types-in-remaining-forms.md) | date($1) and other forms give an untyped parameter the wrong type |
+| [Q66](bugs/bug-Q66-locking-clause-forms.md) | FOR UPDATE is refused before LIMIT, or beside a function or WITH query |
+| [Q67](bugs/bug-Q67-character-padding-in-results.md) | UNION and nullif keep the padding of a character parameter |
+| [Q68](bugs/bug-Q68-row-subquery-in-nested-join.md) | A row IN subquery in a nested join condition can fail with XX000 |
+| [Q69](bugs/bug-Q69-day-of-year-read-as-month.md) | A day of the year is read as a month |
+| [Q70](bugs/bug-Q70-greatest-of-negative-real-zero.md) | greatest of a real -0 is 0 |
+| [Q71](bugs/bug-Q71-volatile-input-of-left-join.md) | A LEFT JOIN evaluates volatile calls too often or too rarely |
+| [Q72](bugs/bug-Q72-untyped-in-item-with-outer-column.md) | An untyped IN item beside an outer column was truncated |
+| [Q80](bugs/bug-Q80-time-zones-after-emfile.md) | A shortage of descriptors made time zones unknown until a restart |
+| [Q90](bugs/bug-Q90-outer-column-as-grouping-set-key.md) | An outer column as a key of grouping sets gives other rows than in PostgreSQL |
+| [Q91](bugs/bug-Q91-constant-grouping-set-key.md) | A constant key of grouping sets makes every equal constant NULL |
+| [Q92](bugs/bug-Q92-named-argument-order.md) | Named arguments give a parameter its type in the order of their declaration |
+| [Q94](bugs/bug-Q94-date-beyond-timestamp-range.md) | Comparing a very late date with a timestamp fails with 22008 |
+| [Q95](bugs/bug-Q95-messages-of-unsupported-joins.md) | Unsupported joins fail with DuckDB's internal messages |
+| [Q96](bugs/bug-Q96-guard-that-calls-a-function.md) | A guard that calls a function runs after the condition that it guards |
+| [Q97](bugs/bug-Q97-outer-column-above-lateral-unnest.md) | A LATERAL subquery over unnest reads the wrong outer column |
+| [Q98](bugs/bug-Q98-case-forms-in-grouping-sets.md) | Equivalent forms of CASE count as one key of grouping sets |
+| [Q99](bugs/bug-Q99-condition-below-except.md) | A condition on the result of EXCEPT fails for a removed row |
+| [Q100](bugs/bug-Q100-ordered-aggregate-buffers.md) | An ordered aggregate over a few thousand small groups fails with 53200 |
+| [Q101](bugs/bug-Q101-function-condition-above-except.md) | A condition with a function call did not reach the inputs of EXCEPT |
+| [Q102](bugs/bug-Q102-keys-of-grouping-sets.md) | Grouping sets merged two keys, and ignored a primary key |
+| [Q103](bugs/bug-Q103-guard-on-with-query.md) | A leading guard ran too late on a WITH query with two readers |
+| [Q104](bugs/bug-Q104-column-and-cast-in-grouping-sets.md) | Grouping sets confused a column with its cast |
+| [Q105](bugs/bug-Q105-implicit-cast-of-ungrouped-column.md) | An implicit cast of an ungrouped column does not match a key |
+| [Q106](bugs/bug-Q106-comparison-keys-in-grouping-sets.md) | BETWEEN and IN did not match some keys of grouping sets |
+| [Q107](bugs/bug-Q107-whole-row-in-subtotal.md) | A whole row lost a field in a subtotal |
+| [Q108](bugs/bug-Q108-equal-items-as-keys.md) | Two equal select items are refused as keys of grouping sets |
+| [Q109](bugs/bug-Q109-input-of-join-using.md) | JOIN USING of two types reads another input than PostgreSQL |
+| [Q110](bugs/bug-Q110-not-in-matches-key.md) | NOT IN matches the key IN of a grouping set |
+| [Q120](bugs/bug-Q120-varchar-column-in-group-key.md) | A key with a varchar column did not match beside its cast |
+| [Q121](bugs/bug-Q121-distant-date-in-list.md) | An IN list failed for a date beyond the range of timestamps |
+| [Q122](bugs/bug-Q122-compound-key-in-condition.md) | A key with AND or OR failed inside another AND or OR |
+| [Q123](bugs/bug-Q123-conjunction-key-inside-key.md) | A key with AND did not match if it contained another such key |
+| [Q124](bugs/bug-Q124-false-errors-of-in-lists.md) | An IN list of one item does not match an equality key |
+| [Q125](bugs/bug-Q125-negated-array-comparison-matches-key.md) | A negated array comparison matches another key of grouping sets |
+| [Q140](bugs/bug-Q140-row-in-subquery-is-quadratic.md) | A row IN a subquery compared all pairs of rows |
+| [Q141](bugs/bug-Q141-negative-zero-in-set-operations.md) | EXCEPT and INTERSECT mishandle a float -0 |
+| [R01](bugs/bug-R01-missing-checkpoint.md) | Without `checkpoint`, a candidate deleted every table |
+| [R02](bugs/bug-R02-corrupt-store-reply.md) | A flipped bit in a listing or a deletion result deleted a live object |
+| [R03](bugs/bug-R03-long-row-unreadable.md) | An acknowledged row of 385 MB could never be read or deleted |
+| [R04](bugs/bug-R04-gap-within-listing-delay.md) | `reincarnate` and `verify` accepted a gap within the listing delay |
+| [R05](bugs/bug-R05-emptied-bucket.md) | A primary survived the emptying of its bucket |
+| [R06](bugs/bug-R06-copy-follows-original.md) | A server on a copy followed the primary of the original |
+| [R07](bugs/bug-R07-emulator-bit-flip.md) | The emulator discards confirmed writes after a flipped bit |
+| [R08](bugs/bug-R08-closed-standard-streams.md) | An emulator with closed standard streams overwrites its data |
+| [R09](bugs/bug-R09-deleted-lease.md) | Deleting `lease` gave two primaries |
+| [R10](bugs/bug-R10-standby-clock-jump.md) | A jump of a standby's clock ended a valid lease |
+| [R11](bugs/bug-R11-truncation-of-foreign-keys.md) | Truncation deleted foreign keys |
+| [R12](bugs/bug-R12-gap-behind-foreign-key.md) | A foreign key hid a gap from `verify` |
+| [R13](bugs/bug-R13-late-write-of-reincarnate.md) | A late write of an interrupted `reincarnate` prevented every start |
+| [R14](bugs/bug-R14-missing-identity.md) | A candidate replaced a missing `identity` |
+| [R15](bugs/bug-R15-reincarnate-fences-and-epochs.md) | `reincarnate` accepted a missing fence, and leaked uploads when repeated |
+| [R16](bugs/bug-R16-dot-segments.md) | With a dot segment in the prefix, nothing was collected |
+| [R17](bugs/bug-R17-false-damage.md) | `verify` reported damage on a healthy bucket |
+| [R18](bugs/bug-R18-unknown-record-type.md) | An unknown record type aborted `serve` and `verify` |
+| [R20](bugs/bug-R20-late-lease-renewal.md) | A late lease renewal stopped a standby |
+| [R21](bugs/bug-R21-late-slot-after-restore.md) | A paused primary acknowledged a slot beyond the end of a restored log |
+| [R22](bugs/bug-R22-late-renewal-read-twice.md) | A late lease renewal stopped its holder at the second read |
+| [R40](bugs/bug-R40-rebuild-leaks-dropped-index.md) | An index rebuild orphaned a dropped index |
+| [R41](bugs/bug-R41-undroppable-lost-table.md) | A table that `--accept-loss-at-lsn` gave up could never be dropped |
+| [R42](bugs/bug-R42-order-of-live-copy.md) | A live copy in the documented order was refused |
+| [R43](bugs/bug-R43-forgotten-standby.md) | An isolated zone forgot the standby, and served stale data without limit |
+| [R44](bugs/bug-R44-restore-over-existing-keys.md) | A restore over the existing keys had no effect |
+| [R51](bugs/bug-R51-snapshot-within-listing-delay.md) | Within the listing delay, `reincarnate` advised giving up every commit |
+| [R52](bugs/bug-R52-missing-lease-hides-gap.md) | A missing `lease` hid a gap in the log |
+| [R54](bugs/bug-R54-refreshed-copy.md) | A server on a refreshed copy followed the primary of the original |
+| [R55](bugs/bug-R55-lost-snapshot.md) | `reincarnate` could not recover from a lost snapshot |
+| [R56](bugs/bug-R56-stale-listing-hides-block.md) | `reincarnate` took the listing of a deleted block as the block |
+| [R57](bugs/bug-R57-primary-without-lease.md) | Without `lease`, `reincarnate` neither detected nor fenced a primary |
+| [R58](bugs/bug-R58-discarded-slot-during-read.md) | A `latest` read could include a slot that a restore had just discarded |
+| [R60](bugs/bug-R60-accepted-loss-grows.md) | `--accept-loss-at-lsn` accepted more loss than the refusal named |
+| [R61](bugs/bug-R61-live-copy-of-release-1.md) | A live copy of release 1 lacked old commits |
+| [R62](bugs/bug-R62-restore-within-listing-delay.md) | A restore in place left the newest slots |
+| [R63](bugs/bug-R63-damaged-objects-not-named.md) | A damaged slot was not named, and a damaged block was accepted |
+| [R64](bugs/bug-R64-lost-snapshot-of-reincarnation.md) | The lost snapshot of a reincarnation had no recovery |
+| [R70](bugs/bug-R70-overwritten-fence.md) | A replica and `verify` accepted an overwritten fence |
+| [R71](bugs/bug-R71-idle-primary-ignores-deleted-checkpoint.md) | An idle primary ignored a `checkpoint` that was deleted or had moved back |
+| [R72](bugs/bug-R72-slot-in-place-of-discarded-fence.md) | A former primary accepted a slot that it wrote in place of a discarded fence |
+| [R73](bugs/bug-R73-lost-snapshot-is-not-replaced.md) | An idle primary did not replace a lost or damaged snapshot |
+| [R80](bugs/bug-R80-retry-confirms-unrecorded-commit.md) | A retry confirmed a commit that `lease` did not record yet |
+| [R81](bugs/bug-R81-kept-lock-after-rollback.md) | A lock that outlasted ROLLBACK TO did not order its holders |
+| [R82](bugs/bug-R82-unknown-holder-with-alias.md) | Staleness was unbounded after a takeover through an alias of the bucket |
+| [R83](bugs/bug-R83-rounded-identifier-without-plus-sign.md) | Import loaded rounded identifiers whose exponent had no plus sign |
+| [R84](bugs/bug-R84-subtotal-of-first-row.md) | Import loaded all totals if the first group had one row |
+| [R90](bugs/bug-R90-restarted-predecessor-is-forgotten.md) | Servers forgot a primary that had restarted, and their staleness had no bound |
+| [R91](bugs/bug-R91-unknown-follower.md) | A candidate that joined a primary without the store stayed unknown |
+| [R92](bugs/bug-R92-incomplete-copy-of-stopped-release-1.md) | An incomplete copy of a stopped database of release 1 was accepted |
+| [R93](bugs/bug-R93-unknown-standby-with-alias.md) | Staleness was unbounded after a takeover by a standby with an alias of the bucket |
+| [R94](bugs/bug-R94-probe-distance-after-snapshot.md) | A slow read of the log did not end after it had loaded a snapshot |
+| [R95](bugs/bug-R95-ignored-newer-snapshot.md) | `reincarnate` gave up commits that a newer snapshot contained |
+| [R96](bugs/bug-R96-unannounced-early-stop.md) | A standby that stopped during or just after its start was awaited in every store outage |
+| [R97](bugs/bug-R97-alias-candidate-starts-in-outage.md) | Staleness is unbounded if a candidate with an alias starts after the primary has lost the store |
+| [R100](bugs/bug-R100-damaged-table-excludes-later-snapshots.md) | One damaged table made `reincarnate` ignore every later snapshot |
+| [R101](bugs/bug-R101-replica-starts-during-standby-stop.md) | A replica that started during a standby's stop awaited it in store outages |
+| [R102](bugs/bug-R102-snapshot-lacks-intact-table.md) | `reincarnate` chose a damaged snapshot that lacked an intact table |
+| [R103](bugs/bug-R103-damage-compared-by-table.md) | `reincarnate` could choose a snapshot with more lost blocks |
+| [R120](bugs/bug-R120-dropped-table-excludes-snapshot.md) | A `DROP TABLE` and an old lost block excluded every later snapshot |
+| [R121](bugs/bug-R121-log-without-users-excludes-snapshot.md) | `reincarnate` preferred a state without users to a damaged snapshot |
+| [R122](bugs/bug-R122-two-gaps.md) | With two gaps, `reincarnate` chose the worse snapshot |
+| [R123](bugs/bug-R123-excluded-snapshot-not-reported.md) | `reincarnate` offered only one of several states |
+| [R124](bugs/bug-R124-no-advice-without-checkpoint-and-lease.md) | A standby without `checkpoint` and `lease` named no remedy |
+| [R125](bugs/bug-R125-release-1-copy-without-last-slot.md) | A copy of a stopped release 1 database lost its last commit silently |
+| [R126](bugs/bug-R126-damaged-later-snapshot-not-named.md) | A damaged snapshot after a gap was not named |
+| [R127](bugs/bug-R127-lost-checkpoint-and-first-snapshot.md) | No recovery without `checkpoint` and the snapshot of a reincarnation |
+| [R128](bugs/bug-R128-outdated-acceptance-selects-an-alternative.md) | An outdated `--accept-loss-at-lsn` selects an earlier state |
+| [R129](bugs/bug-R129-complete-release-1-database-is-refused.md) | A complete release 1 database is refused after a failed commit |
+| [R130](bugs/bug-R130-replica-paused-during-standby-stop.md) | A replica that is paused during a standby's stop awaits it in store outages |
+| [S03](bugs/bug-S03-index-lookups-during-upgrade.md) | During an upgrade, each index lookup scanned its table |
+| [S04](bugs/bug-S04-migration-blocks-writers.md) | A repeated migration step blocked writers |
+| [S05](bugs/bug-S05-migration-loop.md) | The migration repeated one step for ever |
+| [T01](bugs/bug-T01-early-lock-release.md) | A lock on an unchanged table was released before the commit was visible |
+| [T02](bugs/bug-T02-lock-holder-after-takeover.md) | A transaction that was open across a takeover read its old table versions |
+| [T03](bugs/bug-T03-lock-holder-after-late-commit.md) | A lock holder missed a commit that appeared after 08007 |
+| [T04](bugs/bug-T04-shadowed-write-target.md) | A table that shadowed the target of a waiting write crashed the primary |
+| [T05](bugs/bug-T05-ddl-in-repeatable-read.md) | DDL in REPEATABLE READ used the old catalog |
+| [T06](bugs/bug-T06-commit-of-closed-connection.md) | A pipelined COMMIT appeared after the documented check found it absent |
+| [T07](bugs/bug-T07-refusal-after-commit.md) | 57P01 or 40001 was reported for a job that had committed |
+| [T08](bugs/bug-T08-latest-after-snapshot.md) | `latest` was ignored once REPEATABLE READ had a snapshot |
+| [T09](bugs/bug-T09-failed-definition-seen.md) | The next writer saw a structure change that later failed |
+| [T10](bugs/bug-T10-outdated-description.md) | Describe of a prepared statement gave the old columns |
+| [T11](bugs/bug-T11-modes-in-savepoint.md) | Transaction modes could change within a savepoint |
+| [T12](bugs/bug-T12-commit-lsn-without-change.md) | `fenceline_commit_lsn()` was 0 after an idempotent retry |
+| [T13](bugs/bug-T13-empty-query-without-commit.md) | An empty Query reported idle without a commit |
+| [T20](bugs/bug-T20-unsafe-retry-advice.md) | The documented retries could apply a change twice |
+| [T21](bugs/bug-T21-explain-analyze-lock.md) | EXPLAIN ANALYZE of FOR UPDATE took no lock |
+| [T22](bugs/bug-T22-declare-in-implicit-block.md) | DECLARE failed in a message of several statements |
+| [T23](bugs/bug-T23-login-during-change.md) | A login could complete after NOLOGIN or a new password |
+| [T24](bugs/bug-T24-commit-position-without-autocommit.md) | The query after a commit was refused without autocommit |
+| [T25](bugs/bug-T25-position-after-duplicate-key.md) | The documented retry left no commit position |
+| [T60](bugs/bug-T60-discard-all-in-implicit-block.md) | DISCARD ALL ran in a message of several statements |
+| [T61](bugs/bug-T61-commit-position-spellings.md) | Other spellings of the query for the commit position were refused |
+| [T62](bugs/bug-T62-parameter-type-after-ddl.md) | A write that waited for DDL kept the parameter type of the old definition |
+| [T63](bugs/bug-T63-begin-read-write-after-commit.md) | The query after a commit got 25006 if the driver sent BEGIN READ WRITE |
+| [T64](bugs/bug-T64-execute-explicit-cast.md) | EXECUTE applied explicit casts to its arguments |
+| [T65](bugs/bug-T65-held-cursor-error-after-commit.md) | COMMIT did not report the error of a cursor WITH HOLD |
+| [T66](bugs/bug-T66-execute-oid-alias-arguments.md) | EXECUTE refused implicit casts to regclass and regtype |
+| [T90](bugs/bug-T90-commit-overtakes-previous-lock-holder.md) | A commit or a system view missed the previous holder of a lock |
+| [T91](bugs/bug-T91-conditional-ddl-retry-precedes-lease.md) | A retry with IF NOT EXISTS confirmed a commit that `lease` did not record yet |
+| [T92](bugs/bug-T92-binary-copy-after-type-change.md) | A binary COPY behind a migration decoded its values as another type |
+| [T93](bugs/bug-T93-named-statement-keeps-outdated-type.md) | A statement prepared during a migration stored a truncated value |
+| [T94](bugs/bug-T94-savepoint-before-commit-lsn-in-shutdown.md) | A stopping server refused JDBC's savepoint before the query after a commit |
+| [T95](bugs/bug-T95-other-write-ends-type-check.md) | Another write of the transaction ended the check of inferred parameter types |
+| [T96](bugs/bug-T96-outdated-statement-fails-permanently.md) | After a migration, a named statement of some drivers failed permanently |
+| [T97](bugs/bug-T97-binary-copy-compares-another-table.md) | A binary COPY compared its types with a table of another schema |
+| [T98](bugs/bug-T98-failed-bind-drops-lock-order.md) | A commit overtook the previous lock holder after an invalid Bind |
+| [T100](bugs/bug-T100-outdated-returning-fails-permanently.md) | After a migration, a named INSERT ... RETURNING * failed permanently |
+| [T101](bugs/bug-T101-type-check-ends-early.md) | A staging table, search_path or ROLLBACK TO ends the check of parameter types |
+| [T102](bugs/bug-T102-jdbc-retry-declares-old-type.md) | After a migration, drivers stored values converted to the old type |
+| [T103](bugs/bug-T103-binary-copy-after-another-query.md) | Another query ends the check of a binary COPY's types |
+| [T104](bugs/bug-T104-own-ddl-hides-type-change.md) | A transaction's own TRUNCATE hid a concurrent change of a column |
+| [T120](bugs/bug-T120-later-query-hides-type-change.md) | A later query of the table hid a type change from a binary COPY |
+| [T121](bugs/bug-T121-own-column-change-hides-concurrent-one.md) | A transaction's own change of a column hid a concurrent change of another |
+| [T130](bugs/bug-T130-second-parse-changes-types.md) | asyncpg without a statement cache stored and read wrong values during a migration |
+| [T131](bugs/bug-T131-changed-result-is-not-retryable.md) | A newly parsed query fails with 0A000 after a concurrent ADD COLUMN |
+| [T140](bugs/bug-T140-retry-acknowledges-unconfirmed-write.md) | A retry acknowledged a commit whose slot write had no outcome yet |
+| [U01](bugs/bug-U01-recreated-user-session.md) | A dropped user's unused session became the next user of that name |
+| [U02](bugs/bug-U02-superuser-during-wait.md) | A waiting statement or a bound portal kept a revoked SUPERUSER |
+| [U03](bugs/bug-U03-password-of-recreated-user.md) | A dropped user's waiting ALTER USER set the recreated user's password |
+| [U04](bugs/bug-U04-revoke-misses-renamed-table.md) | REVOKE ON ALL TABLES missed a table that was renamed during its wait |
+| [U05](bugs/bug-U05-password-change-blocks-administration.md) | An open password change blocked all administration |
+| [U06](bugs/bug-U06-startup-parameter-encoding.md) | A start-up parameter could store invalid UTF-8 |
+| [U07](bugs/bug-U07-sockets-without-login.md) | Sockets that never logged in used up `--max-connections` |
+| [U60](bugs/bug-U60-older-users-replace-newer.md) | A slow load of older users made logins depend on the store |
+| [U61](bugs/bug-U61-former-superuser-administers-pool.md) | A former superuser could drain replicas and stop the refill |
+| [U90](bugs/bug-U90-write-after-removal-of-its-user.md) | A waiting write ran after its user was dropped |
+| [V01](bugs/bug-V01-rows-above-an-empty-line.md) | Import skipped rows above an empty line as titles |
+| [V02](bugs/bug-V02-in-list-converts-operand.md) | An IN list with a float column compared exact numbers as floats |
+| [V03](bugs/bug-V03-refused-subtotals.md) | Subtotals by prefixes or by age were refused |
+| [V04](bugs/bug-V04-header-line-parses-titles.md) | --header-line parsed the lines that it skips |
+| [V05](bugs/bug-V05-recursion-through-named-query.md) | EXISTS does not end a recursion that it reads through a query with two references |
+| [V06](bugs/bug-V06-key-folds-to-constant.md) | A grouping set key that folds to a constant gave a false NULL |
+| [V07](bugs/bug-V07-zero-test-of-correlation.md) | corr and regr_r2 tested the product of two sums for zero |
+| [V51](bugs/bug-V51-stalled-snapshot-keeps-lease.md) | A successor with stalled snapshot writes kept the lease for minutes |
+| [V52](bugs/bug-V52-truncation-blocks-commits.md) | A stalled truncation blocked commits after a short expiry of the lease |
+| [V53](bugs/bug-V53-kms-throttling-keeps-read-rate.md) | Throttling by KMS no longer lowered the read rate |
+| [V54](bugs/bug-V54-first-primary-refuses-takeover.md) | A database's first primary did not replace a successor with another endpoint |
+| [V81](bugs/bug-V81-sliced-blocks-get-no-bounds.md) | A background build gave sliced blocks no bounds |
+| [V82](bugs/bug-V82-lock-waits-stall-other-builds.md) | Lock waits stalled the builds of other tables |
+| [V83](bugs/bug-V83-drop-column-keeps-index-objects.md) | `DROP COLUMN` kept the objects of the indexes that it dropped |
+| [V84](bugs/bug-V84-build-hides-refused-uploads.md) | `CREATE INDEX CONCURRENTLY` never reported refused uploads |
+| [V101](bugs/bug-V101-proxy-confirms-upload.md) | A proxy's own page with status 200 confirmed an upload |
+| [V102](bugs/bug-V102-empty-entity-tag.md) | A read without an ETag made the next compare-and-swap unconditional |
+| [V103](bugs/bug-V103-refused-tunnel.md) | A proxy's refusal was reported as a failed connection |
+| [V104](bugs/bug-V104-trailing-dot-in-no-proxy.md) | `no_proxy` did not match a name with a trailing dot |
+| [V105](bugs/bug-V105-window-call-in-a-list.md) | A window's keys changed the type of an IN list |
+| [V111](bugs/bug-V111-clone-shares-a-sequence-counter.md) | a clone shares the counter of a fully reserved sequence |
+| [V112](bugs/bug-V112-copied-sequence-misses-a-restart.md) | a copied sequence misses a later RESTART |
+| [V131](bugs/bug-V131-merge-outlasts-vacuum.md) | a table's first index merge brought erased keys back |
+| [V132](bugs/bug-V132-purge-leaves-merged-entries.md) | the purge of a detached partition left its keys in the former parent |
+| [V141](bugs/bug-V141-partition-table-names.md) | A clone took the name of another table's partition |
+| [V142](bugs/bug-V142-order-of-sequence-calls.md) | Sequence functions ran for other rows than in PostgreSQL |
+| [V143](bugs/bug-V143-rolled-back-direction.md) | A rolled-back ALTER SEQUENCE made values repeat |
+| [V144](bugs/bug-V144-restored-defaults.md) | RESTORE gave defaults the wrong sequence or position |
+| [V145](bugs/bug-V145-restore-after-not-null.md) | RESTORE PARTITION was refused after SET NOT NULL |
+| [V146](bugs/bug-V146-lock-of-a-partition.md) | LOCK TABLE and LIKE did not find a partition |
+| [V147](bugs/bug-V147-advisory-lock-and-late-commit.md) | An advisory lock did not prevent a lost update after an unknown outcome |
+| [V148](bugs/bug-V148-restart-with-subquery.md) | A change with a subquery found no row after a wait |
+| [V149](bugs/bug-V149-purge-after-rewriting-attach.md) | A purge left the rows of a table that ATTACH had rewritten |
+| [V171](bugs/bug-V171-fill-crashes-after-plan-change.md) | a replica crashed when a plan took a partition's blocks from it |
+| [V190](bugs/bug-V190-partition-hides-planned-table.md) | a cached plan ignored a new partition that hides its table |
+| [V191](bugs/bug-V191-empty-unwind-entries.md) | an exception through some functions aborted the server |
+| [V201](bugs/bug-V201-replaced-inner-view.md) | AS OF showed a replaced query through another view |
+| [V202](bugs/bug-V202-second-referential-action.md) | A second foreign key acted on rows that the first had cascaded |
+| [V203](bugs/bug-V203-types-in-restored-expressions.md) | Restored expressions kept the former names of types |
+| [V204](bugs/bug-V204-domains-of-outputs.md) | Views and CREATE TABLE AS dropped the domains of columns |
+| [V205](bugs/bug-V205-schema-of-column-reference.md) | A column reference ignored its schema, and DELETE removed every row |
+| [V206](bugs/bug-V206-types-of-past-views.md) | A past view cast to today's type of the same name |
+| [V207](bugs/bug-V207-sequence-in-domain-default.md) | The default of a domain did not follow its sequence |
+| [V208](bugs/bug-V208-own-default-equal-to-domain.md) | A type change dropped a default that equalled the domain's |
+| [V221](bugs/bug-V221-table-replaced-during-import.md) | An import recorded its files for a table that had been replaced |
+| [V222](bugs/bug-V222-import-into-restored-table.md) | An import loaded its files again into a restored table |
+| [V241](bugs/bug-V241-listen-backlog.md) | A burst of more than 128 connections waited for a second |
+| [V251](bugs/bug-V251-erased-key-in-residency-plan.md) | An erased key stayed in `residency-plan` |
+| [V252](bugs/bug-V252-dependents-of-a-lost-table.md) | The dependents of a table that `reincarnate` dropped were unusable |
+| [V253](bugs/bug-V253-purge-counted-before-deletion.md) | `fenceline_erased_purges` rose while the bucket still had the value |
+| [V281](bugs/bug-V281-revoke-from-owner.md) | REVOKE from an owner had no effect, and a former owner kept its grants |
+| [V282](bugs/bug-V282-references-privilege.md) | A GRANT that named REFERENCES, TRIGGER or MAINTAIN failed |
+| [V283](bugs/bug-V283-guard-in-check.md) | A CHECK with a guard refused valid rows |
+| [V284](bugs/bug-V284-lock-keeps-other-definitions.md) | LOCK TABLE kept the old definitions of tables that it did not name |
+| [V285](bugs/bug-V285-unchecked-domain-values.md) | RESTORE PARTITION and partition bounds skipped the constraints of a domain |
+| [V286](bugs/bug-V286-type-change-checks.md) | ALTER COLUMN TYPE left a CHECK violated, or failed for a generated column |
+| [V287](bugs/bug-V287-foreign-key-chunks.md) | A foreign key check read the referenced table again for each chunk of keys |
+| [W01](bugs/bug-W01-slow-copy-input.md) | A slowly fed COPY ignored its timeout and cancel requests |
+| [W02](bugs/bug-W02-unread-pipeline.md) | A pipeline whose client stopped reading kept its locks |
+| [W03](bugs/bug-W03-lock-timeout-sites.md) | `lock_timeout` was ignored by several waits |
+| [W04](bugs/bug-W04-cpu-after-timeout.md) | LIKE and chains of GROUP BY kept a core busy after the timeout |
+| [W05](bugs/bug-W05-window-threads-spin.md) | An error in a parallel window left threads spinning |
+| [W06](bugs/bug-W06-io-thread-stalls.md) | Interleaved list partitions, or one message of many lookups, stalled an I/O thread |
+| [W07](bugs/bug-W07-uninterrupted-waits.md) | The wait for `min_lsn` ignored cancellation, and CREATE INDEX its timeout |
+| [W08](bugs/bug-W08-cancel-requests.md) | A cancel request failed over TLS, or hit the next statement |
+| [W09](bugs/bug-W09-idle-timeout-sqlstate.md) | The idle timeout closed the connection without 25P03 |
+| [W20](bugs/bug-W20-idle-timeout-ends-reader.md) | The idle timeout ended a reader between two fetches |
+| [W21](bugs/bug-W21-lock-timeout-behind-commit.md) | `lock_timeout` missed two waits for the previous commit |
+| [W22](bugs/bug-W22-lock-timeout-ends-group-commit.md) | `lock_timeout` made concurrent inserts fail |
+| [W23](bugs/bug-W23-commit-waits-for-rolled-back-table.md) | A commit waited for a table whose change it had rolled back |
+| [W60](bugs/bug-W60-wait-for-rolled-back-table.md) | After ROLLBACK TO, statements still waited for the rolled-back table |
+| [W90](bugs/bug-W90-write-without-effect-waits-for-ddl.md) | DDL made writes without effect on other tables fail with 55P03 |
+| [W91](bugs/bug-W91-stop-closes-commit-behind-lock.md) | A stopping primary closed the connection of a commit that had waited for a lock |
+| [X01](bugs/bug-X01-fill-before-member-list.md) | A replica filled from the store before it knew its peers |
+| [X02](bugs/bug-X02-quadratic-split-under-sanitizer.md) | A statement took over 300 s under ThreadSanitizer |
+| [X03](bugs/bug-X03-unchecked-exit-status.md) | A crashed server could pass a test |
+| [X04](bugs/bug-X04-tolerant-checks.md) | Checks that tolerated too much |
+| [X90](bugs/bug-X90-checks-weakened-by-fixes.md) | Fixes weakened five checks |
+| [X120](bugs/bug-X120-hedged-reads-in-a-request-count.md) | A test of the index counted hedged requests |
+| [X121](bugs/bug-X121-resident-directory-not-awaited.md) | A test listed the resident data of a replica that had none yet |
+| [Y101](bugs/bug-Y101-index-build-needs-all-partitions.md) | `CREATE INDEX CONCURRENTLY` never ended beside loaders in two partitions |
+| [Y102](bugs/bug-Y102-nowait-restarts-without-end.md) | `LIMIT 1 FOR UPDATE NOWAIT` restarted without end beside a faster consumer |
+| [Y103](bugs/bug-Y103-partition-locks-restart-without-end.md) | A statement that locks partitions restarted without end beside another worker |
+| [Y104](bugs/bug-Y104-definitions-discard-reserved-range.md) | Two definitions of a sequence discard each other's reserved range |
+| [Y105](bugs/bug-Y105-nextval-gets-error-of-other-definition.md) | nextval gets the error of a reservation under another definition |
+| [Y106](bugs/bug-Y106-skip-passes-deletion-in-loaded-partition.md) | `DO NOTHING` did not await a small deletion in a partition that its transaction had loaded |
+| [Y107](bugs/bug-Y107-former-primary-keeps-wrong-clock.md) | A former primary with a wrong clock was not overruled in its next term |
+| [Y201](bugs/bug-Y201-entries-of-dropped-partition.md) | An import skipped the files of a dropped partition table of the same name |
+| [Y202](bugs/bug-Y202-missing-timestamp-as-infinity.md) | An import stored a missing pandas timestamp as -infinity |
+| [Y203](bugs/bug-Y203-restore-of-roles.md) | Dumped roles lost SUPERUSER, and an MD5 verifier became the password |
+| [Y204](bugs/bug-Y204-domain-metadata.md) | Errors and information_schema omitted the constraints of domains |
+| [Y301](bugs/bug-Y301-merge-outlasts-erasure.md) | An index merge commits erased keys after the purge |
+| [Y302](bugs/bug-Y302-lost-shard-not-rebuilt.md) | A merged index segment that has lost a shard is never built again |
+| [Y303](bugs/bug-Y303-deleted-value-in-received-files.md) | An erased key stays in the bounds of a detached partition |
+| [Y304](bugs/bug-Y304-repeated-reincarnation-refuses-its-option.md) | After a failure, the same `reincarnate --accept-loss-at-lsn` command was refused |
+| [Y305](bugs/bug-Y305-backup-of-copy-connects-to-original.md) | A backup of a copy connected to the primary of the original |
+| [Y306](bugs/bug-Y306-damaged-transfers-fail-log-audit.md) | Damaged transfers made `verify` and `reincarnate` call an intact log incomplete |
+| [Y307](bugs/bug-Y307-purge-skips-unused-tree.md) | A purge skips the block of a clone that existed within one transaction |
+| [Y308](bugs/bug-Y308-purge-forgets-expired-transfer.md) | A purge misses a staging table once the exchange is older than the history |
+| [Y309](bugs/bug-Y309-promotion-overwrites-following-backup.md) | The promotion of a backup overwrote the checkpoint of the backup that followed it |
+| [Y310](bugs/bug-Y310-as-of-after-backup-position.md) | On a replica of a backup, AS OF a later time omitted commits |
+| [Y311](bugs/bug-Y311-history-hides-table-change.md) | The history hid a change of a table behind an added or dropped partition |
+| [Y312](bugs/bug-Y312-restore-omits-volatile-default.md) | RESTORE PARTITION gave NULL to a later column with a volatile or long default |
+| [Y401](bugs/bug-Y401-restore-repeats-concurrent-values.md) | A sequence repeats the values that other sessions take during a RESTORE |
+| [Y402](bugs/bug-Y402-join-condition-loses-document-guard.md) | A JSON expansion with a join condition ignores the guard in WHERE |
+| [Y403](bugs/bug-Y403-subquery-in-outer-join-condition.md) | A LEFT JOIN fails with 0A000 for a subquery in its condition |
+| [Y404](bugs/bug-Y404-currval-precedes-earlier-call.md) | currval in a WITH query or a set-returning call precedes an earlier nextval |
+| [Y405](bugs/bug-Y405-aliased-join-loses-primary-keys.md) | A join with an alias loses the primary keys of its tables |
+| [Y406](bugs/bug-Y406-null-array-in-correlated-comparison.md) | `array = ALL (correlated subquery)` took a NULL array for another value |
+| [Y501](bugs/bug-Y501-constant-term-loses-hash-join.md) | A constant term makes a LEFT JOIN with a subquery quadratic |
+| [Y502](bugs/bug-Y502-inlined-subquery-after-variable-write.md) | An inlined subquery reads the nextval of a later row |
+| [Y503](bugs/bug-Y503-variable-write-overtakes-lastval.md) | nextval of a column overtakes the lastval of earlier rows |
+| [Y504](bugs/bug-Y504-history-names-drop-table.md) | The history showed `DROP TABLE` for a table that had lost only a partition |
+| [Y505](bugs/bug-Y505-document-guard-in-subquery-and-lock.md) | WHERE does not guard a JSON expansion in a correlated or locking query |
+| [Y601](bugs/bug-Y601-reverted-type-change.md) | After a reverted type change, a named statement misread a described type |
+| [Y602](bugs/bug-Y602-cached-copy-types-of-partition.md) | A cached COPY description was missed after ATTACH or DETACH |
+| [Y603](bugs/bug-Y603-import-deadlock-in-pool.md) | An import deadlocked with itself behind a small pool |
+| [Y604](bugs/bug-Y604-bounds-of-restored-check.md) | A restored partition's CHECK kept outdated bounds |
+| [Y701](bugs/bug-Y701-purge-misses-restored-receiver.md) | A purge misses a receiver that was emptied and then restored |
+| [Y702](bugs/bug-Y702-receiver-without-history.md) | Without a history, a deleted value stays in a detached partition |
+| [Y703](bugs/bug-Y703-purge-reports-dropped-receiver.md) | A purge failed with 42P01 for a staging table that a job dropped meanwhile |
+| [Y704](bugs/bug-Y704-purge-counted-before-orphans.md) | A purge is counted before the orphans of a running search are deleted |
+| [Y705](bugs/bug-Y705-fast-candidate-overrules-store.md) | A restarted candidate with a fast clock overruled the store |
+| [Y706](bugs/bug-Y706-purge-fails-for-absent-partition.md) | Every purge failed with 40001 after a receiver had dropped an emptied partition |
+| [Y707](bugs/bug-Y707-purges-refuse-each-other.md) | Two purges refuse each other |
+| [Y801](bugs/bug-Y801-sentinel-row-exhausts-sequence.md) | A row at the limit makes RESTORE exhaust a sequence |
+| [Y802](bugs/bug-Y802-reservation-cycles-in-advance.md) | A sequence that was changed to NO CYCLE returns to low values at a takeover |
+| [Y803](bugs/bug-Y803-restore-misses-recreated-table-and-setval.md) | RESTORE repeats concurrent values after CREATE TABLE or a forward setval |
+| [Y804](bugs/bug-Y804-false-refusal-of-partition-restore.md) | RESTORE PARTITION refused a later column of a domain, and a table from LIKE |
+| [Y901](bugs/bug-Y901-replaced-partition-shown-as-maintenance.md) | The history showed a partition that was dropped and created again as `MAINTENANCE` |
+| [Y902](bugs/bug-Y902-dropped-partition-of-renamed-table.md) | After a rename of the parent, an import skipped a dropped partition's files |
+| [Y903](bugs/bug-Y903-detached-check-of-other-partition.md) | A detached table kept the restored CHECK of other partitions |
+| [Y904](bugs/bug-Y904-null-safe-outer-join-is-quadratic.md) | An outer join with IS NOT DISTINCT FROM tests all pairs of rows |
+| [Z101](bugs/bug-Z101-incarnation-forgets-clock.md) | The first primary after `reincarnate` follows its wrong clock |
+| [Z102](bugs/bug-Z102-now-precedes-commit.md) | `AS OF now()` on the primary omits an acknowledged commit |
+| [Z103](bugs/bug-Z103-deleted-value-in-moved-partition.md) | A deleted value stays in a partition that has moved to another table before the history began |
+| [Z202](bugs/bug-Z202-cursors-keep-versions.md) | Open cursors kept table versions outside the budget |
+| [Z301](bugs/bug-Z301-dropped-key-breaks-whole-row.md) | Dropping a primary key breaks a view with a whole row under an outer join |
+| [Z302](bugs/bug-Z302-in-list-evaluates-later-items.md) | IN evaluated the items after its first match |
+| [Z303](bugs/bug-Z303-sequence-calls-run-by-chunk.md) | A conditional nextval overtakes the calls of earlier rows |
+| [Z304](bugs/bug-Z304-subquery-in-returning-reads-later-value.md) | A correlated subquery in RETURNING reads the nextval of a later row |
+| [Z401](bugs/bug-Z401-cached-copy-types.md) | A driver's retry of a binary COPY stored wrong values |
+| [Z402](bugs/bug-Z402-copy-during-import.md) | An import loaded a file again whose rows another COPY had added meanwhile |
+| [Z403](bugs/bug-Z403-role-name-with-granted-by.md) | The documented copy of roles lost the membership of a name with ` GRANTED BY ` |
+| [Z404](bugs/bug-Z404-foreign-keys-of-partitions.md) | The catalogs omitted the foreign keys of a partition table |
+| [Z502](bugs/bug-Z502-backward-setval-during-restore.md) | RESTORE does not skip the values that another session takes and rewinds before the commit |
+| [Z601](bugs/bug-Z601-quoted-vacuum-option.md) | `VACUUM` ignores a quoted or misspelled `FULL` |
+| [Z602](bugs/bug-Z602-lost-identity-without-remedy.md) | `verify` names no remedy for a lost `identity` |
+| [Z701](bugs/bug-Z701-copy-of-exhausted-sequence.md) | After a setval to the limit, a clone or a restored dropped table gets an exhausted sequence |
+| [Z702](bugs/bug-Z702-restore-ignores-uncommitted-restart.md) | RESTORE repeats the values that followed an uncommitted RESTART of its own transaction |
+| [Z703](bugs/bug-Z703-stale-position-after-unknown-setval.md) | After a setval with an unknown outcome, the primary kept the former position |
+| [Z704](bugs/bug-Z704-counter-between-two-restarts.md) | RESTORE repeats the values that a committed transaction took between two RESTARTs |
+| [Z801](bugs/bug-Z801-calls-after-on-conflict-in-join-order.md) | nextval after ON CONFLICT numbers the rows in the order of a join |
+| [Z802](bugs/bug-Z802-currval-runs-before-a-sort.md) | currval in a select list runs before the sort |
+| [Z901](bugs/bug-Z901-type-between-two-migrations.md) | Behind a pooler, a type from between two migrations was read as the last type |
+| [Z902](bugs/bug-Z902-stale-files-of-databricks.md) | Import loaded the overwritten and uncommitted files of a Databricks export |
+| [Z903](bugs/bug-Z903-hard-link-imported-twice.md) | Import loaded a file once for each hard link |
+| [Z904](bugs/bug-Z904-default-loses-trailing-spaces.md) | A default lost its trailing spaces after changes from `text` to `char(n)` and back |
+| [Z905](bugs/bug-Z905-only-drops-default-of-partition.md) | `ALTER TABLE ONLY ... DROP DEFAULT` dropped a partition's own default |
 
-## Fixed: since release 3
+## Not a bug
 
-| ID | Bug | State | Test |
-|---|---|---|---|
-| F001 | [A recovered database could not be verified or backed up for up to 7 days](bugs/bug-F001-recovered-database-not-backed-up.md) | fixed | `tests/faults/test_accepted_losses.py::test_recovered_database_is_verified_and_backed_up_at_once` |
-| F003 | [Full caches made a server exceed its documented memory](bugs/bug-F003-caches-exceed-resident-bound.md) | fixed | `tests/faults/test_full_caches.py::test_versions_of_another_size_replace_dropped_ones` |
-| F004 | [A proposed version had another definition than its locked table](bugs/bug-F004-proposal-with-former-definition.md) | fixed | `tests/faults/test_late_definitions.py::test_no_writer_builds_on_a_proposal_with_the_former_definition` |
-| F005 | [`CREATE INDEX CONCURRENTLY` reported 25006 for an index that exists](bugs/bug-F005-index-build-reported-no-change.md) | fixed | `tests/cluster/test_terminated_commits.py::test_index_build_that_loses_its_primary_reports_that_the_index_exists` |
-| F006 | [ALTER TABLE ONLY changes the partitions too](bugs/bug-F006-only-changes-partitions.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[only_parent]` |
-| F007 | [benchmark_lookups.py divided by zero](bugs/bug-F007-lookup-benchmark-divides-by-zero.md) | fixed | `scripts/benchmark_lookups.py --tables queries` |
-| F008 | [The manual contradicted itself in 29 places](bugs/bug-F008-manual-contradicts-itself.md) | fixed |  |
-| F012 | [The test of a lost replica accepted a temporary miss](bugs/bug-F012-lost-replica-test-retries.md) | fixed | `tests/cluster/test_staged_data.py::test_lost_replica_causes_no_store_reads_of_exchanged_data` |
-| F013 | [The expected failures of S01, S02 and L87 were not strict](bugs/bug-F013-expected-failures-not-strict.md) | fixed | `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` |
-| F015 | [A fault that was meant for a COMMIT slot could hit its INTENT](bugs/bug-F015-commit-fault-hits-intent.md) | fixed | `tests/tools/test_store_emulator.py::test_rule_selects_the_first_slot_with_a_record_type` |
-| F101 | [A statement with a volatile subquery changed no row after a wait](bugs/bug-F101-volatile-choice-after-wait.md) | fixed | `tests/cluster/test_statement_restarts.py::test_volatile_choice_takes_a_row_after_a_wait` |
-| F102 | [An UPDATE lost its row after a wait for a lock and then for memory](bugs/bug-F102-restart-for-memory-kept-keys.md) | fixed | `tests/cluster/test_statement_restarts.py::test_restart_for_memory_finds_a_row_with_a_new_key` |
-| F103 | [An UPDATE that had waited mixed two positions](bugs/bug-F103-two-positions-after-wait.md) | fixed | `tests/cluster/test_statement_restarts.py::test_statement_with_another_table_has_the_result_of_one_position` |
-| F104 | [`DO UPDATE ... WHERE` did not lock the rows that it left unchanged](bugs/bug-F104-conditional-upsert-took-no-lock.md) | fixed | `tests/cluster/test_upsert_locks.py::test_interleaving_equals_postgres` |
-| F105 | [An upsert under REPEATABLE READ ignored a committed change](bugs/bug-F105-skipped-row-was-not-checked.md) | fixed | `tests/cluster/test_upsert_locks.py::test_row_is_inserted_after_a_concurrent_deletion` |
-| F106 | [A key that passed to another row did not await `FOR KEY SHARE`](bugs/bug-F106-reused-key-ignored-key-share.md) | fixed | `tests/cluster/test_lock_waits.py::test_key_that_passes_to_another_row_awaits_its_references` |
-| F107 | [A committed transaction was answered with 57P01](bugs/bug-F107-57P01-after-commit.md) | fixed | `tests/cluster/test_terminated_commits.py::test_session_that_ends_during_its_commit` |
-| F108 | [A statement that ran again read the `lastval()` of its own first run](bugs/bug-F108-discarded-run-set-lastval.md) | fixed | `tests/cluster/test_statement_restarts.py::test_second_run_reads_the_sequence_values_of_the_session` |
-| F109 | [A cursor that restarted for memory read two positions](bugs/bug-F109-cursor-restarted-at-later-position.md) | fixed | `tests/cluster/test_statement_restarts.py::test_cursor_does_not_restart_at_the_position_of_a_later_read` |
-| F110 | [`ON CONFLICT DO NOTHING` skipped a row outside the named partition](bugs/bug-F110-skipped-row-outside-partition.md) | fixed | `tests/cluster/test_upsert_locks.py::test_skipped_row_must_be_within_the_named_partition` |
-| F111 | [A lock holder waited for the memory of its waiters](bugs/bug-F111-lock-wait-with-active-memory.md) | fixed | `tests/cluster/test_lock_waits.py::test_lock_holder_does_not_await_the_memory_of_its_waiters` |
-| F112 | [A slow `SKIP LOCKED` query never got a row](bugs/bug-F112-skip-locked-starved.md) | fixed | `tests/cluster/test_statement_restarts.py::test_skip_locked_gets_a_row_behind_a_moving_head` |
-| F113 | [An UPDATE ran again without end beside a load of other rows](bugs/bug-F113-endless-restarts-during-ingestion.md) | fixed | `tests/cluster/test_statement_restarts.py::test_load_of_the_same_table_restarts_an_update_once` |
-| F114 | [A cursor `WITH HOLD` delayed the other commits of its table](bugs/bug-F114-held-cursor-in-commit-queue.md) | fixed | `tests/cluster/test_lock_waits.py::test_held_cursor_delays_no_other_commit_of_its_table` |
-| F115 | [The locks of an idle transaction outlasted a takeover](bugs/bug-F115-lock-survived-takeover.md) | fixed | `tests/cluster/test_lock_waits.py::test_locks_of_an_idle_transaction_end_at_a_takeover` |
-| F116 | [`CREATE INDEX CONCURRENTLY` blocked writers behind an open transaction](bugs/bug-F116-concurrent-index-blocked-writers.md) | fixed | `tests/cluster/test_lock_waits.py::test_concurrent_index_change_lets_writers_pass` |
-| F117 | [Waits for a sequence blocked unrelated queries](bugs/bug-F117-sequence-waits-took-all-threads.md) | fixed | `tests/cluster/test_lock_waits.py::test_waits_for_a_sequence_delay_no_query` |
-| F118 | [An upsert failed on the old values of a row that was being changed](bugs/bug-F118-upsert-checked-old-row.md) | fixed | `tests/cluster/test_upsert_locks.py::test_interleaving_equals_postgres` |
-| F119 | [A statement that ran again took its advisory locks twice](bugs/bug-F119-discarded-run-kept-advisory-locks.md) | fixed | `tests/cluster/test_statement_restarts.py::test_discarded_run_leaves_no_advisory_lock` |
-| F120 | [`pg_advisory_xact_lock(unnest(keys))` took its keys out of order](bugs/bug-F120-deferred-advisory-lock-overtaken.md) | fixed | `tests/cluster/test_lock_waits.py::test_advisory_locks_are_taken_in_the_order_of_the_rows` |
-| F121 | [Advisory locks in the select list ignored `ORDER BY`](bugs/bug-F121-advisory-locks-ignored-order-by.md) | fixed | `tests/cluster/test_lock_waits.py::test_advisory_locks_are_taken_in_the_order_of_the_rows` |
-| F122 | [`FOR UPDATE` locked in the order of the primary key](bugs/bug-F122-for-update-ignored-order-by.md) | fixed | `tests/cluster/test_lock_waits.py::test_rows_are_locked_in_the_order_of_the_query` |
-| F201 | [A nested UNION ALL of sorted inputs lost rows](bugs/bug-F201-nested-union-loses-rows.md) | fixed | `tests/cluster/test_row_order.py::test_nested_union_returns_all_inputs` |
-| F202 | [An untyped parameter that is compared with char(n) became text](bugs/bug-F202-char-parameter-inferred-as-text.md) | fixed | `tests/cluster/test_inferred_parameters.py::test_parameter_of_char_comparison_ignores_trailing_spaces` |
-| F203 | [A correlated subquery reordered the rows of a function or of VALUES](bugs/bug-F203-subquery-reorders-function-rows.md) | fixed | `tests/cluster/test_row_order.py::test_subquery_keeps_the_order_of_its_outer_rows` |
-| F204 | [LIMIT took other rows of a sorted WITH query](bugs/bug-F204-limit-of-materialized-with-query.md) | fixed | `tests/cluster/test_row_order.py::test_large_source_keeps_its_order` |
-| F205 | [ON CONFLICT kept another duplicate of a sorted WITH query](bugs/bug-F205-on-conflict-keeps-other-duplicate.md) | fixed | `tests/cluster/test_row_order.py::test_large_source_keeps_its_order` |
-| F206 | [`array = ALL (subquery)` was wrong after a NULL array](bugs/bug-F206-array-comparison-after-null.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[array_subqueries]` |
-| F207 | [An aggregate ignored the order of a subquery with a set-returning call](bugs/bug-F207-order-of-set-returning-select-list.md) | fixed | `tests/cluster/test_row_order.py::test_large_source_keeps_its_order` |
-| F208 | [A correlated recursive query swapped its columns](bugs/bug-F208-correlated-recursion-swaps-columns.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_recursion]` |
-| F209 | [A numeric sum wrapped around](bugs/bug-F209-numeric-sum-wraps-around.md) | fixed | `tests/cluster/test_wide_sums.py::test_sum_beyond_38_digits_fails` |
-| F210 | [An array that was cast to varchar(n) was not checked](bugs/bug-F210-array-to-varchar-length.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
-| F211 | [A parameter that was cast to a domain was truncated](bugs/bug-F211-domain-parameter-truncated.md) | fixed | `tests/cluster/test_inferred_parameters.py::test_parameter_of_domain_type_is_not_truncated` |
-| F212 | [A computed bpchar value lost its trailing spaces](bugs/bug-F212-bpchar-loses-padding.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
-| F213 | [An UPDATE computed unrelated generated columns again](bugs/bug-F213-update-recomputes-generated-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
-| F214 | [The JSON of a view's row had the column aliases as keys](bugs/bug-F214-json-keys-of-aliased-view.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
-| F215 | [A correlated recursive query with a lateral join failed with XX000](bugs/bug-F215-correlated-recursion-fails-to-bind.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_recursion]` |
-| F216 | [A moving sum of intervals failed for rows outside its frames](bugs/bug-F216-interval-sum-overflows-outside-frame.md) | fixed | `tests/cluster/test_wide_sums.py::test_moving_sum_ignores_rows_outside_its_frames` |
-| F217 | [A guard in AND or OR did not protect a boolean value](bugs/bug-F217-guard-in-boolean-value.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_values]` |
-| F219 | [Binary input of an enum array from another database failed](bugs/bug-F219-binary-array-element-oid.md) | fixed | `tests/cluster/test_inferred_parameters.py::test_binary_array_may_have_the_element_oid_of_another_database` |
-| F301 | [Sequence values ignored ORDER BY above 122,880 rows](bugs/bug-F301-sequence-values-out-of-order.md) | fixed | `tests/cluster/test_row_order.py::test_sequence_values_follow_order_by` |
-| F302 | [COPY gave each row the currval of the last row](bugs/bug-F302-copy-currval-default.md) | fixed | `tests/cluster/test_sequence_calls.py::test_copy_evaluates_the_defaults_row_by_row` |
-| F303 | [An exchange repeated identity values](bugs/bug-F303-exchange-repeats-identity-values.md) | fixed | `tests/cluster/test_sequence_calls.py::test_staging_table_may_not_bring_its_own_identity_values` |
-| F304 | [currval in VALUES preceded the serial default](bugs/bug-F304-currval-before-serial-default.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
-| F305 | [A session with fenceline.as_of could change sequences](bugs/bug-F305-as-of-session-changes-sequences.md) | fixed | `tests/cluster/test_sequence_calls.py::test_session_that_reads_the_past_cannot_change_a_sequence` |
-| F306 | [A cursor changed currval and lastval beyond its fetched rows](bugs/bug-F306-cursor-changes-currval.md) | fixed | `tests/cluster/test_sequence_calls.py::test_cursor_gives_the_session_only_the_values_of_fetched_rows` |
-| F307 | [setval after an uncommitted ALTER SEQUENCE survived the rollback](bugs/bug-F307-setval-survives-rollback-of-alter.md) | fixed | `tests/cluster/test_sequence_calls.py::test_setval_beyond_the_committed_bounds_belongs_to_the_transaction` |
-| F308 | [array_length evaluated a volatile argument twice](bugs/bug-F308-array-length-evaluates-twice.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
-| F309 | [setval got the error of a concurrent nextval](bugs/bug-F309-setval-gets-error-of-nextval.md) | fixed | `tests/cluster/test_sequence_calls.py::test_setval_ignores_the_failure_of_a_reservation` |
-| F310 | [OFFSET skipped the calls of nextval](bugs/bug-F310-offset-skips-nextval.md) | fixed | `tests/cluster/test_row_order.py::test_offset_calls_nextval_for_skipped_rows` |
-| F311 | [A volatile bound of generate_series was evaluated twice](bugs/bug-F311-series-bound-evaluated-twice.md) | fixed | `tests/cluster/test_row_order.py::test_planning_does_not_evaluate_a_volatile_series_bound` |
-| F312 | [A default could not name a sequence of its own new table](bugs/bug-F312-default-names-own-sequence.md) | fixed | `tests/cluster/test_sequence_calls.py::test_default_can_name_the_sequence_of_its_new_table` |
-| F401 | [A partition from ADD PARTITION becomes a table](bugs/bug-F401-add-partition-becomes-table.md) | fixed | `tests/cluster/test_partition_names.py::test_add_partition_never_creates_a_table` |
-| F402 | [A view with column aliases on a join reads an added column](bugs/bug-F402-join-alias-reads-added-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[join_aliases]` |
-| F403 | [The whole row of a join in a view exposes an added column](bugs/bug-F403-join-row-exposes-added-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[join_aliases]` |
-| F404 | [A type change gives a CHECK another meaning](bugs/bug-F404-type-change-reinterprets-check.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[converted_checks]` |
-| F405 | [LOCK TABLE makes a replica answer with a former definition](bugs/bug-F405-lock-keeps-old-definition.md) | fixed | `tests/cluster/test_kept_snapshot.py::test_ordinary_lock_never_returns_a_former_definition` |
-| F406 | [Another user takes the name of a partition](bugs/bug-F406-name-of-partition-taken.md) | fixed | `tests/cluster/test_partition_names.py::test_partition_of_another_table_does_not_take_the_name` |
-| F407 | [A rename misses the expression of an open transaction](bugs/bug-F407-rename-misses-open-transaction.md) | fixed | `tests/cluster/test_stored_expressions.py::test_rename_reaches_the_expression_of_an_open_transaction` |
-| F408 | [A change of a type misses a table after a lock wait](bugs/bug-F408-type-change-misses-table.md) | fixed | `tests/cluster/test_stored_expressions.py::test_type_change_reaches_a_use_that_began_during_its_wait` |
-| F409 | [A default resolves its sequence at each INSERT](bugs/bug-F409-default-resolves-sequence-late.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
-| F410 | [ATTACH drops the sequence of a serial column](bugs/bug-F410-attach-drops-sequence.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[attached_sequences]` |
-| F411 | [A statement that waits for ATTACH finds no table](bugs/bug-F411-wait-for-attach.md) | fixed | `tests/cluster/test_partition_names.py::test_statement_that_waits_for_attach_can_be_retried` |
-| F412 | [A literal that is read as two types follows the session's zone](bugs/bug-F412-literal-of-two-types.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
-| F413 | [An index or a sequence takes the name of a partition](bugs/bug-F413-index-takes-name-of-partition.md) | fixed | `tests/cluster/test_partition_names.py::test_index_or_sequence_does_not_take_the_name` |
-| F414 | [A plan ignores the enum in a domain's CHECK](bugs/bug-F414-plan-ignores-type-in-domain-check.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
-| F415 | [ATTACH discards the default of the table](bugs/bug-F415-attach-discards-default.md) | fixed | `tests/cluster/test_stored_expressions.py::test_attach_refuses_another_default` |
-| F416 | [CREATE OR REPLACE VIEW changes the domain of a column](bugs/bug-F416-replace-view-changes-domain.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
-| F417 | [DETACH drops the INCLUDE list of an index](bugs/bug-F417-detach-drops-include.md) | fixed | `tests/cluster/test_partition_names.py::test_detach_keeps_included_columns` |
-| F418 | [A CHECK fails between two type changes](bugs/bug-F418-check-between-type-changes.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
-| F419 | [The CHECK of a new column cannot name a later one](bugs/bug-F419-column-check-before-later-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
-| F501 | [A failed PURGE HISTORY has ended the history](bugs/bug-F501-failed-purge-destroys-history.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_is_logged_without_a_wait_for_a_writer` |
-| F502 | [A purge ends the history of a table that only shares a staging table](bugs/bug-F502-purge-follows-staging-table.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_spares_a_table_that_only_shares_its_staging_table` |
-| F503 | [RESTORE PARTITION installs values from before a rewrite](bugs/bug-F503-restore-across-rewrite.md) | fixed | `tests/cluster/test_restore_meaning.py::test_partition_from_before_a_rewrite_is_refused` |
-| F504 | [RESTORE PARTITION gives a backfilled column NULL](bugs/bug-F504-restore-gives-backfilled-column-null.md) | fixed | `tests/cluster/test_restore_meaning.py::test_partition_from_before_a_rewrite_is_refused` |
-| F505 | [RESTORE replaces a table's sequence by an older copy](bugs/bug-F505-restore-replaces-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_keeps_the_present_sequence` |
-| F506 | [RESTORE leaves a sequence before the restored IDs](bugs/bug-F506-restore-after-setval.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_skips_each_value_from_before_a_restart` |
-| F507 | [AS OF reads another table under a former partition's name](bugs/bug-F507-past-partition-name.md) | fixed | `tests/cluster/test_past_reads.py::test_name_of_a_former_partition_precedes_that_of_a_present_table` |
-| F508 | [AS OF a past time omits a commit whose slot is delayed](bugs/bug-F508-past-time-changes.md) | fixed | `tests/faults/test_history_clocks.py::test_time_after_a_pending_intent_awaits_its_outcome` |
-| F509 | [RESTORE installs rows that violate a validated CHECK](bugs/bug-F509-restore-violates-check.md) | fixed | `tests/cluster/test_restore_meaning.py::test_order_of_a_recreated_enum_is_validated` |
-| F510 | [A restored default uses an unrelated sequence of the same name](bugs/bug-F510-restored-default-takes-namesake.md) | fixed | `tests/cluster/test_restore_meaning.py::test_tables_share_the_copy_of_their_dropped_sequence` |
-| F511 | [RESTORE leaves a definition that DDL would refuse](bugs/bug-F511-restore-skips-definition-checks.md) | fixed | `tests/cluster/test_restore_meaning.py::test_generated_column_below_a_cascading_key_is_refused` |
-| F512 | [fenceline.history omits a former name for an ordinary user](bugs/bug-F512-history-filter-omits-former-name.md) | fixed | `tests/cluster/test_past_reads.py::test_history_of_a_former_name_is_visible_to_the_owner` |
-| F513 | [AS OF on a sequence returns today's position](bugs/bug-F513-past-sequence-position.md) | fixed | `tests/cluster/test_past_reads.py::test_sequence_has_its_former_position` |
-| F514 | [Nobody can read the past of a dropped view](bugs/bug-F514-past-of-dropped-view.md) | fixed | `tests/cluster/test_past_reads.py::test_only_a_superuser_reads_a_dropped_view` |
-| F515 | [AS OF a parameter fails with 40001 for ever](bugs/bug-F515-past-parameter-type.md) | fixed | `tests/cluster/test_past_reads.py::test_parameter_keeps_its_type_at_a_position_before_a_type_change` |
-| F516 | [RESTORE leaves a sequence with an unrelated column](bugs/bug-F516-sequence-of-other-column.md) | fixed | `tests/cluster/test_restore_meaning.py::test_sequence_of_a_replaced_column_is_dropped` |
-| F601 | [A purge takes a dropped table of an earlier schema](bugs/bug-F601-purge-resolves-to-dropped-table.md) | fixed | `tests/cluster/test_purge_scope.py::test_name_of_two_schemas_is_refused` |
-| F602 | [A purge misses a table whose rows changed on their way](bugs/bug-F602-purge-misses-changed-source.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_reaches_each_table_that_has_held_the_rows` |
-| F603 | [A purge misses a table that existed within one transaction](bugs/bug-F603-purge-misses-transient-table.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_finds_a_dropped_table_by_each_name` |
-| F604 | [A purge misses a dropped table that was renamed before](bugs/bug-F604-purge-misses-former-name.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_finds_a_dropped_table_by_each_name` |
-| F605 | [The backup of a backup keeps purged objects](bugs/bug-F605-backup-of-backup-keeps-purged-objects.md) | fixed | `tests/cluster/test_backup_erasure.py::test_sweep_deletes_what_a_backup_as_source_has_yet_to_sweep` |
-| F606 | [A backup keeps what its source failed to delete](bugs/bug-F606-backup-ignores-deferred-garbage.md) | fixed | `tests/cluster/test_backup_erasure.py::test_sweep_deletes_what_the_source_has_failed_to_delete` |
-| F607 | [An interrupted first copy keeps the blocks of a dropped table](bugs/bug-F607-interrupted-backup-keeps-blocks.md) | fixed | `tests/cluster/test_backup_erasure.py::test_sweep_deletes_the_blocks_of_an_interrupted_first_copy` |
-| F608 | [The purge of an expired table misses its former parent](bugs/bug-F608-purge-of-expired-table.md) | fixed | `tests/cluster/test_merged_index.py::test_purge_of_an_expired_table_finds_its_former_parent` |
-| F609 | [A purge misses a detach that happened without a history](bugs/bug-F609-transfer-without-history.md) | fixed | `tests/cluster/test_merged_index.py::test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_expired` |
-| F610 | [A purge misses a parent after the loss of a history segment](bugs/bug-F610-purge-after-lost-transfer.md) | fixed | `tests/cluster/test_merged_index.py::test_purge_finds_the_former_parent_after_the_loss_of_the_detach` |
-| F611 | [No purge finds a table that a recovery has dropped](bugs/bug-F611-purge-of-table-dropped-by-recovery.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_finds_a_table_that_a_recovery_has_dropped` |
-| F612 | [The disk cache keeps a dropped table whose history has expired](bugs/bug-F612-expired-table-stays-in-cache.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_of_an_expired_table_erases_the_disk_cache` |
-| F613 | [The residency plan keeps an erased key without a replica](bugs/bug-F613-residency-plan-without-replica.md) | fixed | `tests/cluster/test_erasure.py::test_an_erased_key_leaves_the_residency_plan_without_a_replica` |
-| F614 | [Orphans keep an erased value](bugs/bug-F614-orphans-keep-erased-value.md) | fixed | `tests/faults/test_late_uploads.py::test_upload_that_lands_after_a_takeover_keeps_no_erased_value` |
-| F615 | [A purge is counted although cache files could not be deleted](bugs/bug-F615-cache-deletion-fails-silently.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_is_counted_only_after_the_cache_files_are_deleted` |
-| F616 | [fenceline_erased_purges is absent without a disk cache](bugs/bug-F616-metric-without-disk-cache.md) | fixed | `tests/cluster/test_purge_scope.py::test_server_without_a_disk_cache_counts_a_purge` |
-| F701 | [Late writes of `checkpoint` and of a slot revived a failed commit](bugs/bug-F701-late-checkpoint-revives-commit.md) | fixed | `tests/faults/test_late_checkpoint.py::test_outcomes_stay_true_after_a_late_slot_and_a_late_checkpoint` |
-| F702 | [Late writes of `checkpoint` and of a slot forked the log before acknowledged commits](bugs/bug-F702-late-checkpoint-forks-log.md) | fixed | `tests/faults/test_late_checkpoint.py::test_outcomes_stay_true_after_a_late_slot_and_a_late_checkpoint` |
-| F703 | [A lost block of the sequence counters left no recovery point](bugs/bug-F703-lost-sequence-counters.md) | fixed | `tests/faults/test_accepted_losses.py::test_sequences_refuse_values_after_the_loss_of_their_counters` |
-| F704 | [A replaced fence made `verify` fail for good](bugs/bug-F704-replaced-fence-fails-verify.md) | fixed | `tests/faults/test_late_checkpoint.py::test_database_with_a_replaced_fence_is_verified_copied_and_promoted` |
-| F705 | [A replaced fence stopped an existing backup for good](bugs/bug-F705-replaced-fence-stops-backup.md) | fixed | `tests/faults/test_late_checkpoint.py::test_database_with_a_replaced_fence_is_verified_copied_and_promoted` |
-| F706 | [One late write of `checkpoint` stopped a healthy primary](bugs/bug-F706-late-checkpoint-stops-primary.md) | fixed | `tests/faults/test_late_checkpoint.py::test_primary_replaces_its_own_late_checkpoint` |
-| F707 | [A backup took another database's objects for its own](bugs/bug-F707-foreign-objects-in-target.md) | fixed | `tests/faults/test_backup_damage.py::test_target_with_objects_of_another_database_is_refused` |
-| F708 | [A lost merged index segment outlasted TRUNCATE, and failed every purge](bugs/bug-F708-lost-merged-segment.md) | fixed | `tests/faults/test_accepted_losses.py::test_lost_merged_segment_is_replaced` |
-| F709 | [An `--accept-loss-at-lsn` value accepted a further loss of history](bugs/bug-F709-loss-option-accepts-more.md) | fixed | `tests/faults/test_accepted_losses.py::test_option_of_a_point_accepts_no_further_loss_of_history` |
-| F710 | [`backup --follow` exited with 0 without any complete pass](bugs/bug-F710-follow-exits-without-pass.md) | fixed | `tests/faults/test_backup_damage.py::test_following_backup_without_a_complete_pass_fails_at_the_signal` |
-| F711 | [`backup --follow` exited at one 403 in its first pass](bugs/bug-F711-follow-exits-at-denial.md) | fixed | `tests/faults/test_backup_damage.py::test_following_backup_retries_a_denial_in_its_first_pass` |
-| F712 | [A scan failed after 4 s while it waited for quota](bugs/bug-F712-scan-expires-in-quota-wait.md) | fixed | `tests/cluster/test_backup_replica.py::test_scan_waits_for_its_quota` |
-| F713 | [The lag of a stopped backup vanished at a takeover](bugs/bug-F713-backup-lag-after-takeover.md) | fixed | `tests/faults/test_backup_damage.py::test_lag_of_a_stopped_backup_outlasts_a_takeover` |
-| F714 | [`pg_last_xact_replay_timestamp()` was always NULL](bugs/bug-F714-replay-timestamp.md) | fixed | `tests/cluster/test_backup_replica.py::test_replay_timestamp_is_that_of_the_last_commit` |
-| F715 | [A drain succeeded although no other replica could load the data](bugs/bug-F715-drain-without-successor.md) | fixed | `tests/faults/test_drain_successor.py::test_drain_is_refused_unless_another_replica_can_fill` |
-| F716 | [A replica never loaded the row groups that a restore brought back](bugs/bug-F716-restored-row-groups.md) | fixed | `tests/cluster/test_restored_residency.py::test_piece_with_gaps_is_loaded_again_after_a_restore` |
-| F717 | [Reports on an enum, `char(n)`, `inet` or `interval` column were not aggregated by block](bugs/bug-F717-partial-scan-of-sort-keys.md) | fixed | `tests/cluster/test_partial_sort_keys.py::test_report_is_aggregated_by_block` |
-| F801 | [`pg_dump --inserts` wrote no row of a table with `ADD PARTITION`](bugs/bug-F801-dump-with-inserts-omits-rows.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_has_the_rows_of_every_kind_of_partition` |
-| F802 | [A dump omitted a partition that was added after a catalog query](bugs/bug-F802-dump-omits-added-partition.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_has_the_rows_of_every_kind_of_partition` |
-| F803 | [An import doubled the rows that had come through a staging table](bugs/bug-F803-import-after-staging-table.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_files_whose_rows_came_through_a_staging_table` |
-| F804 | [An import after a dump and restore loaded every file again](bugs/bug-F804-import-after-dump.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_tables_that_swap_oids_in_a_dump_keep_each_row_once` |
-| F805 | [An import into a restored table doubled its old files after a new one](bugs/bug-F805-import-into-restored-table.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_old_files_of_a_restored_table_after_a_new_one` |
-| F806 | [Import took an empty directory marker as its input](bugs/bug-F806-import-of-directory-marker.md) | fixed | `tests/cluster/transfer/test_import_listing.py::test_reads_the_directory_beside_an_empty_marker` |
-| F807 | [Import ignored a failed listing of a Delta Lake log](bugs/bug-F807-import-ignores-failed-listing.md) | fixed | `tests/cluster/transfer/test_import_listing.py::test_fails_if_the_listing_of_a_log_fails` |
-| F808 | [An export of a former version had wrong values](bugs/bug-F808-export-of-former-version.md) | fixed | `tests/cluster/transfer/test_export_history.py::test_export_of_a_former_version_has_its_columns` |
-| F809 | [A dump has the rows of another table's partition](bugs/bug-F809-dump-confuses-partitions.md) | fixed | `tests/cluster/test_partition_names.py::test_catalogs_show_only_the_partition_that_has_the_name` |
-| F810 | [An exchange made a finished index invalid, and a dump omitted it](bugs/bug-F810-exchange-invalidates-index.md) | fixed | `tests/cluster/test_concurrent_index.py::test_exchange_builds_the_index_that_the_other_table_has_not_finished` |
-| F811 | [A dump has the schemas of one position and the tables of another](bugs/bug-F811-dump-has-two-positions.md) | fixed | `tests/cluster/test_kept_snapshot.py::test_dump_has_the_schemas_of_its_snapshot` |
-| F812 | [A partitioned table without partitions was dumped as an ordinary table](bugs/bug-F812-dump-of-table-without-partitions.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_keeps_the_key_of_a_table_without_partitions` |
-| F813 | [An import into a partition table could not continue](bugs/bug-F813-import-into-partition-table.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_continues_in_a_partition_table` |
-| F814 | [A file loaded twice after an OID collision](bugs/bug-F814-import-during-oid-collision.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_files_that_were_recorded_under_a_former_oid` |
-| F815 | [A concurrent import skipped a changed object](bugs/bug-F815-concurrent-import-of-changed-object.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_an_object_that_another_import_records_with_other_content` |
-| F816 | [Import discarded parts of times, intervals and array elements](bugs/bug-F816-import-discards-parts-of-times.md) | fixed | `tests/cluster/transfer/test_import_times.py::test_keeps_or_refuses_each_part` |
-| F817 | [A restore removed U+FEFF from a table's first value](bugs/bug-F817-restore-removes-byte-order-mark.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_restore_keeps_a_leading_byte_order_mark` |
-| F818 | [A default with a keyword operator did not restore](bugs/bug-F818-dump-of-default-with-keyword.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_restores_defaults_with_keyword_operators` |
-| F819 | [A dump created a domain before a type that it uses](bugs/bug-F819-dump-orders-domain-too-early.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_orders_a_domain_after_what_its_expressions_name` |
-| F820 | [The documented dump of roles lost their memberships](bugs/bug-F820-role-dump-loses-memberships.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_documented_role_dump_copies_memberships` |
-| F821 | [The documented restore of large tables failed on a foreign key](bugs/bug-F821-data-only-restore-and-foreign-keys.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_documented_restore_of_large_tables_keeps_foreign_keys` |
-| F822 | [A dump was refused after a `NOT NULL` column had been renamed and replaced](bugs/bug-F822-restore-of-replaced-not-null-column.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_restore_accepts_a_name_that_not_null_would_generate` |
-| F823 | [`--jobs` was ignored for a table of `ADD PARTITION`](bugs/bug-F823-import-jobs-for-added-partitions.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_loads_the_batches_of_added_partitions_in_parallel` |
-| F901 | [An operator on constructed JSON of over 500 levels never ended](bugs/bug-F901-deep-json-loop.md) | fixed | `tests/cluster/test_definition_limits.py::test_json_constructor_checks_the_depth` |
-| F902 | [A table with deeply nested domains was unreadable on other servers](bugs/bug-F902-nested-domains.md) | fixed | `tests/cluster/test_definition_limits.py::test_deepest_domain_is_readable_on_a_replica` |
-| F903 | [A referential action ran with the caller's privileges](bugs/bug-F903-action-runs-as-caller.md) | fixed | `tests/cluster/test_acting_role.py::test_default_of_an_action_lacks_the_privileges_of_the_caller` |
-| F904 | [A committed password change was lost](bugs/bug-F904-lost-password-change.md) | fixed | `tests/cluster/test_acting_role.py::test_password_changes_take_effect_in_order` |
-| F905 | [TRUNCATE restarted a sequence of another owner](bugs/bug-F905-truncate-restarts-foreign-sequence.md) | fixed | `tests/cluster/test_acting_role.py::test_only_the_owner_restarts_an_identity` |
-| F906 | [A table gets a name in a schema without CREATE](bugs/bug-F906-new-name-without-create.md) | fixed | `tests/cluster/test_partition_names.py::test_new_name_requires_create_on_the_schema` |
-| F907 | [Domains whose constraints cast to each other overflowed the stack](bugs/bug-F907-domain-checks-overflow-stack.md) | fixed | `tests/cluster/test_definition_limits.py::test_constraints_of_domains_count_as_nesting` |
-| F908 | [A table with many columns of a large domain aborted the primary](bugs/bug-F908-large-definition-aborts.md) | fixed | `tests/cluster/test_definition_limits.py::test_definition_with_its_types_has_a_size_limit` |
-| F909 | [The catalogs of many partition tables exhausted the memory](bugs/bug-F909-catalogs-of-partition-tables.md) | fixed | `tests/cluster/test_partition_catalogs.py::test_memory_does_not_grow_with_the_columns_of_partitions` |
-| F910 | [Held cursors could take all file descriptors](bugs/bug-F910-held-cursors-exhaust-descriptors.md) | fixed | `tests/cluster/test_held_cursors.py::test_cursors_of_a_session_share_one_file` |
-| F911 | [A long DDL statement ignores its timeout and blocks other connections](bugs/bug-F911-ddl-ignores-timeout.md) | fixed | `tests/cluster/test_long_definitions.py::test_table_has_a_limit_of_indexes` |
-| F912 | [The cache of versions did not count the text of a definition](bugs/bug-F912-version-cache-undercounts.md) | fixed | `tests/unit/catalog/table_version_size_test.cpp` |
-| F913 | [The tables of AS OF positions are outside the memory budget](bugs/bug-F913-past-snapshots-outside-budget.md) | fixed | `tests/cluster/test_past_reads.py::test_positions_of_open_cursors_are_shared_and_charged` |
-| F914 | [Versions of enum types and domains were never freed](bugs/bug-F914-user-types-never-freed.md) | fixed | `tests/cluster/test_type_lifetime.py::test_versions_that_are_rolled_back_are_freed` |
-| F915 | [TLS handshakes on the HTTP listener starved /ready](bugs/bug-F915-https-handshakes-starve-health-checks.md) | fixed | `tests/cluster/test_listener_sockets.py::test_https_listener_signs_no_closed_handshake` |
-| F916 | [A credential_process could inherit a client's socket](bugs/bug-F916-inherited-sockets.md) | fixed | `tests/cluster/test_listener_sockets.py::test_no_child_process_can_inherit_a_connection` |
-| G101 | [References to a table without a primary key deadlocked with its insertions](bugs/bug-G101-keyless-reference-deadlock.md) | fixed | `tests/cluster/test_lock_waits.py::test_references_to_a_table_without_a_primary_key_pass_its_insertions` |
-| G102 | [`FOR UPDATE` did not lock the rows that `OFFSET` skips](bugs/bug-G102-offset-rows-not-locked.md) | fixed | `tests/cluster/test_lock_waits.py::test_rows_before_the_offset_are_locked` |
-| G301 | [NO MAXVALUE with a new type fails on a descending sequence](bugs/bug-G301-sequence-limit-after-type-change.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
-| G302 | [Malformed intervals are accepted](bugs/bug-G302-malformed-intervals.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[interval_input]` |
-| G303 | [A generated column that is a literal follows the session's zone](bugs/bug-G303-generated-literal-follows-session.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_literals]` |
-| G304 | [An IN list in a CHECK changed its meaning with char(n)](bugs/bug-G304-in-list-after-char-change.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[converted_checks]` |
-| G305 | [A view of a whole row blocks DROP COLUMN](bugs/bug-G305-whole-row-blocks-drop-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[view_rows]` |
-| G306 | [A name in a constant of a view does not follow a rename](bugs/bug-G306-names-in-view-constants.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[view_constants]` |
-| G401 | [Frequent purges stop the clock of the history](bugs/bug-G401-purges-stop-history-clock.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_erases_the_objects_of_a_lost_history_segment` |
-| G501 | [Import and export denied that a partition table exists](bugs/bug-G501-transfer-of-unlisted-partition.md) | fixed | `tests/cluster/transfer/test_export_history.py::test_transfers_a_partition_table_that_the_catalogs_omit` |
-| G502 | [`SET DEFAULT` refused `IS NULL`, `NOT LIKE` and `COLLATE`](bugs/bug-G502-set-default-with-keyword.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_restores_defaults_with_keyword_operators` |
-| G503 | [PostgreSQL's dump of `interval '1' month` did not restore](bugs/bug-G503-restore-of-interval-with-field.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_restore_accepts_intervals_with_a_field` |
-| G504 | [A default `nextval(CAST('name' AS regclass))` was dumped without its schema](bugs/bug-G504-dump-of-sequence-in-cast.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_qualifies_a_sequence_in_a_cast` |
-| G601 | [The fence of a stalled candidate could replace an acknowledged slot](bugs/bug-G601-stalled-candidate-replaces-slot.md) | fixed | `models/replacement.pml` |
-| H101 | [CREATE TABLE AS took its columns and its rows from two versions](bugs/bug-H101-table-from-query-mixes-versions.md) | fixed | `tests/cluster/test_nested_query_versions.py::test_table_from_a_query_notices_a_change_of_its_source` |
-| H102 | [COPY of a partition sent one version's columns with the next one's rows](bugs/bug-H102-copy-of-partition-mixes-versions.md) | fixed | `tests/cluster/test_nested_query_versions.py::test_copy_of_a_partition_has_the_columns_of_its_rows` |
-| H103 | [A slow clock dates a commit before earlier ones](bugs/bug-H103-commit-dated-in-the-past.md) | fixed | `tests/faults/test_history_clocks.py::test_clock_that_is_set_back_dates_no_commit_before_an_earlier_one` |
-| H104 | [A replica's own clock decides whether it has replayed a time](bugs/bug-H104-replica-clock-decides-time.md) | fixed | `tests/faults/test_history_clocks.py::test_replica_finds_a_commit_by_the_time_of_the_primary` |
-| H105 | [`pg_terminate_backend` did not end a commit whose uploads stalled](bugs/bug-H105-termination-did-not-end-commit.md) | fixed | `tests/cluster/test_terminated_commits.py::test_termination_rolls_back_a_commit_whose_uploads_stall` |
-| H106 | [A cursor on the past does not defer the garbage of an expiry](bugs/bug-H106-past-cursor-is-not-pinned.md) | fixed | `tests/cluster/test_past_reads.py::test_cursor_on_the_past_defers_the_garbage_of_an_expiry` |
-| H107 | [A message with a syntax error kept the effects of its earlier statements](bugs/bug-H107-syntax-error-kept-effects.md) | fixed | `tests/cluster/test_message_syntax.py::test_earlier_statement_has_no_effect` |
-| H108 | [CREATE TABLE AS with a parameter as its position used today's columns](bugs/bug-H108-table-from-past-parameter.md) | fixed | `tests/cluster/test_nested_query_versions.py::test_table_from_a_position_in_a_parameter_has_the_past_columns` |
-| H201 | [COPY of returned rows used the types from before a wait](bugs/bug-H201-copy-of-returned-rows.md) | fixed | `tests/cluster/test_nested_query_versions.py::test_copy_of_returned_rows_follows_a_type_change` |
-| H203 | [The text of a date was accepted as an interval](bugs/bug-H203-date-is-read-as-interval.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
-| H204 | [An Execute message for a held cursor crashed the server](bugs/bug-H204-execute-of-held-cursor.md) | fixed | `tests/cluster/test_extended_protocol.py::test_replies_equal_those_of_postgres[execute_of_a_held_cursor]` |
-| H301 | [A backup that lacked a slot passed `verify`, and its promotion discarded the later commits](bugs/bug-H301-backup-with-lost-slot.md) | fixed | `tests/faults/test_backup_damage.py::test_each_lost_slot_is_reported` |
-| H302 | [A restored partition hides behind the detached table](bugs/bug-H302-restored-partition-is-hidden.md) | fixed | `tests/cluster/test_partition_tables.py` |
-| H303 | [Import gave rows the IDs of other rows, from a pandas `RangeIndex`](bugs/bug-H303-import-invents-range-index.md) | fixed | `tests/cluster/transfer/test_import_writer_metadata.py::test_range_index_must_describe_the_file` |
-| H304 | [RESTORE PARTITION empties a column that has replaced one of its name](bugs/bug-H304-restore-empties-replaced-column.md) | fixed | `tests/cluster/test_restore_meaning.py::test_partition_from_before_a_rewrite_is_refused` |
-| H305 | [Import read Spark's intervals as seconds](bugs/bug-H305-import-reads-spark-interval.md) | fixed | `tests/cluster/transfer/test_import_writer_metadata.py::test_refuses_values_without_a_unit` |
-| H306 | [RESTORE repeats IDs after two restarts, for an unowned sequence, or in a recreated table](bugs/bug-H306-restore-repeats-ids.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_skips_each_value_from_before_a_restart` |
-| H307 | [RESTORE drops a sequence whose owning column is newer](bugs/bug-H307-restore-drops-moved-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_sequence_outlives_a_newer_owning_column` |
-| H308 | [A table with a domain over a recreated type cannot be restored](bugs/bug-H308-restore-of-nested-domain.md) | fixed | `tests/cluster/test_restore_meaning.py::test_recreated_domain_can_have_a_recreated_base` |
-| H309 | [Beside another run, `backup` said that the source was restored](bugs/bug-H309-overlapping-backups.md) | fixed | `tests/faults/test_backup_damage.py::test_run_continues_after_another_has_overtaken_it` |
-| H310 | [A backup with a lost or damaged snapshot or slot could not be repaired](bugs/bug-H310-backup-with-lost-snapshot.md) | fixed | `tests/faults/test_backup_damage.py::test_next_run_repairs_each_lost_or_damaged_object_of_the_log` |
-| H311 | [RESTORE gives a table two constraints of one name](bugs/bug-H311-restore-repeats-constraint-name.md) | fixed | `tests/cluster/test_restore_meaning.py::test_constraint_with_the_name_of_a_foreign_key_is_refused` |
-| H312 | [A dump omits the rows of a restored partition](bugs/bug-H312-dump-after-restored-partition.md) | fixed | `tests/cluster/test_partition_tables.py` |
-| H313 | [A dump omitted release 1's indexes until their rebuild had ended](bugs/bug-H313-dump-omits-unfinished-index.md) | fixed | `tests/cluster/test_concurrent_index.py::test_dump_has_an_unfinished_index` |
-| H314 | [A backup that was restored in place replayed a later primary's remaining slots](bugs/bug-H314-restored-backup-replays-later-primary.md) | fixed | `tests/faults/test_backup_damage.py::test_slots_of_a_later_primary_are_not_replayed_on_a_restored_backup` |
-| H401 | [A statement that runs again as a whole never ended beside a writer of new rows](bugs/bug-H401-endless-restarts-on-new-rows.md) | fixed | `tests/cluster/test_statement_restarts.py::test_statement_ends_although_each_run_finds_another_changed_row` |
-| H402 | [`LIMIT 1 FOR UPDATE` starved on a moving queue](bugs/bug-H402-for-update-starved-on-queue.md) | fixed | `tests/cluster/test_statement_restarts.py::test_statement_ends_although_each_run_finds_another_changed_row` |
-| H403 | [`DO NOTHING` waited for a load of other rows](bugs/bug-H403-do-nothing-awaited-load.md) | fixed | `tests/cluster/test_upsert_locks.py::test_interleaving_equals_postgres` |
-| H404 | [The bounds of a partition have no size limit](bugs/bug-H404-unbounded-partition-bounds.md) | fixed | `tests/cluster/test_long_definitions.py::test_value_of_a_bound_has_a_size_limit` |
-| H405 | [CREATE TABLE AS truncated a parameter that was cast to a domain](bugs/bug-H405-create-table-as-truncates-parameter.md) | fixed | `tests/cluster/test_inferred_parameters.py::test_create_table_as_does_not_truncate_a_domain_parameter` |
-| H406 | [`DO NOTHING` awaited only its first writer](bugs/bug-H406-do-nothing-awaited-one-writer.md) | fixed | `tests/cluster/test_upsert_locks.py::test_skip_awaits_the_writers_of_each_partition_and_key` |
-| H501 | [An outer ORDER BY with fewer keys discarded the order of a sorted subquery](bugs/bug-H501-order-by-discards-input-order.md) | fixed | `tests/cluster/test_row_order.py::test_order_by_keeps_the_ties_of_its_sorted_input` |
-| H502 | [nextval in a correlated subquery or in a UNION ALL was out of order](bugs/bug-H502-nextval-in-subquery-and-union.md) | fixed | `tests/cluster/test_row_order.py::test_correlated_subquery_calls_nextval_in_the_order_of_its_outer_rows` |
-| H503 | [A subquery of a one-row INSERT read the previous row's currval](bugs/bug-H503-subquery-precedes-serial-default.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[stored_values]` |
-| H504 | [A term that both sides of OR share ran before its guards](bugs/bug-H504-shared-term-precedes-guards.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_values]` |
-| H505 | [A long generate_series failed under a window or with a volatile bound](bugs/bug-H505-long-series-fails.md) | fixed | `tests/cluster/test_row_order.py::test_long_series_streams` |
-| H506 | [`$1::varchar::domain` failed instead of truncating](bugs/bug-H506-cast-to-domain-does-not-truncate.md) | fixed | `tests/cluster/test_inferred_parameters.py::test_parameter_of_domain_type_is_not_truncated` |
-| H507 | [After the entry of a partition table was deleted, an import into the parent skipped the file](bugs/bug-H507-import-after-deleted-partition-entry.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_deleted_entry_of_a_partition_or_its_parent_applies_to_both` |
-| H601 | [A purge follows a staging table that DELETE has emptied](bugs/bug-H601-delete-keeps-lineage.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_spares_a_table_that_only_shares_its_staging_table` |
-| H602 | [RESTORE can exhaust the sequence of another user](bugs/bug-H602-restore-moves-foreign-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_moves_no_sequence_of_another_user` |
-| H603 | [A restored table and its staging table get different sequences](bugs/bug-H603-restored-tables-split-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_table_and_its_staging_table_share_their_sequence_again` |
-| H604 | [RESTORE misses an owned sequence without a default, and a reversed one](bugs/bug-H604-restore-misses-owned-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_owned_sequence_follows_the_restored_values` |
-| H605 | [RESTORE advances an unrelated sequence, or past a corrected setval](bugs/bug-H605-restore-advances-too-far.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_skips_a_set_position_below_the_limit` |
-| H606 | [RESTORE PARTITION misses a rewrite by release 3 across a drop](bugs/bug-H606-unrecorded-rewrite-of-dropped-table.md) | fixed | `tests/cluster/test_release_3_history.py::test_partition_is_restored_only_without_a_rewrite` |
-| H607 | [RESTORE misses more expressions over a recreated enum](bugs/bug-H607-restore-ignores-named-enum.md) | fixed | `tests/cluster/test_restore_meaning.py::test_expression_that_names_a_recreated_enum_is_validated` |
-| H701 | [ROLLBACK TO SAVEPOINT undid setval after an earlier ALTER SEQUENCE](bugs/bug-H701-savepoint-undoes-setval.md) | fixed | `tests/cluster/test_sequence_calls.py::test_setval_belongs_to_the_savepoint_of_the_last_alter_sequence` |
-| H702 | [nextval repeated values after ALTER SEQUENCE and setval in one transaction](bugs/bug-H702-setval-after-alter-repeats-values.md) | fixed | `tests/cluster/test_sequence_calls.py::test_setval_after_alter_sequence_repeats_no_value_of_another_session` |
-| H703 | [ATTACH refuses a default that a dump gives the parent later](bugs/bug-H703-dump-with-owned-sequence-default.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_dump_restores_the_default_of_a_partition` |
-| H704 | [FROM ONLY returns the rows of all partitions](bugs/bug-H704-only-reads-partitions.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_only_follows_the_kind_in_the_catalogs` |
-| H705 | [A type change validates a CHECK that its statement drops](bugs/bug-H705-check-of-dropped-column-validated.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
-| H801 | [A backup of a backup with a lost slot lacked the later commits](bugs/bug-H801-copy-of-damaged-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_copy_of_a_backup_with_a_lost_slot_is_refused` |
-| H802 | [One commit under a fast clock postdated the later ones](bugs/bug-H802-fast-clock-postdates-commits.md) | fixed | `tests/faults/test_history_clocks.py::test_past_time_selects_the_rows_of_that_time` |
-| H803 | [RESTORE failed after the loss of the sequence counters](bugs/bug-H803-restore-after-lost-counters.md) | fixed | `tests/faults/test_accepted_losses.py::test_tables_are_restored_after_the_loss_of_the_counters` |
-| H804 | [A damaged identity in the target stopped every backup](bugs/bug-H804-damaged-identity-of-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_next_run_repairs_each_lost_or_damaged_object_of_the_log` |
-| H805 | [A slow clock changed AS OF a time after the last commit](bugs/bug-H805-slow-clock-after-last-commit.md) | fixed | `tests/faults/test_history_clocks.py::test_primary_with_a_wrong_clock_continues_the_time_of_its_predecessor` |
-| J101 | [A volatile OFFSET or LIMIT was evaluated several times](bugs/bug-J101-volatile-offset-evaluated-twice.md) | fixed | `tests/cluster/test_sequence_calls.py::test_limit_and_offset_are_evaluated_once` |
-| J102 | [Among equal workers of `LIMIT 1 FOR UPDATE`, some got no job](bugs/bug-J102-queue-worker-starves.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
-| J103 | [Beside a statement with many restarts, `SKIP LOCKED` skipped free rows](bugs/bug-J103-exclusion-blocks-unrelated-rows.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
-| J104 | [A `latest` read without `lease` took a truncated slot for the end of the log](bugs/bug-J104-stale-latest-read-without-lease.md) | fixed | `tests/faults/test_late_checkpoint.py::test_latest_read_without_the_lease_takes_no_truncated_slot_for_the_end` |
-| J105 | [A purge leaves the blocks of a manifest whose loss only the collector has met](bugs/bug-J105-purge-misses-loss-in-collection.md) | fixed | `tests/cluster/test_purge_orphans.py::test_purge_erases_the_blocks_of_a_manifest_that_the_collector_has_missed` |
-| J106 | [The definitions of an open transaction were outside the memory budget](bugs/bug-J106-uncommitted-bounds-outside-budget.md) | fixed | `tests/cluster/test_long_definitions.py::test_uncommitted_bounds_count_towards_the_budget` |
-| J201 | [Batches that share a commit let an import double restored rows](bugs/bug-J201-shared-commit-hides-copy.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_entry_without_a_batch_hides_no_other_copy` |
-| J202 | [A rename beside ADD PARTITION lets an import double a rebuilt table's rows](bugs/bug-J202-rename-hides-copied-rows.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_files_of_a_rebuilt_table` |
-| J203 | [The deletion of a partition's or a parent's entry leaves the other one](bugs/bug-J203-deleted-entry-leaves-counterpart.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_corrected_file_loads_after_the_deletion_of_either_entry` |
-| J204 | [`pg_restore --jobs` attached a partition's key before it existed](bugs/bug-J204-parallel-restore-attaches-key-early.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_dump_has_the_dependencies_of_postgresql` |
-| J205 | [A dump did not restore if a partition's default replaced that of a domain](bugs/bug-J205-domain-default-refuses-partition.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_restore_accepts_a_partition_whose_default_replaces_that_of_a_domain` |
-| J206 | [The documented restore of large tables failed on a `NOT VALID` check](bugs/bug-J206-large-restore-checks-old-rows.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_documented_restore_of_large_tables_keeps_rows_that_precede_a_check` |
-| J207 | [After a dump, an import skips the files of a dropped table of the same name](bugs/bug-J207-entries-of-dropped-namesake.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_the_entries_of_a_namesake_in_another_database` |
-| J208 | [`key_column_usage` took quadratic time in the number of tables](bugs/bug-J208-key-column-usage-is-quadratic.md) | fixed | `tests/cluster/test_partition_catalogs.py::test_key_columns_do_not_pair_the_equal_names_of_all_tables` |
-| J209 | [A restore silently dropped a partition's own default](bugs/bug-J209-restore-drops-partition-default.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_restore_keeps_the_default_of_one_partition` |
-| J211 | [Overlapping imports into two tables refuse every later one](bugs/bug-J211-overlapping-imports-refused.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_batch_that_spans_the_entry_of_another_table_is_its_own` |
-| J301 | [A purge misses the staging table of rows that moved between partitions](bugs/bug-J301-purge-misses-moved-rows.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_follows_rows_between_partitions` |
-| J302 | [An early purge keeps a later one from erasing the objects of a damaged table](bugs/bug-J302-early-purge-ends-orphan-search.md) | fixed | `tests/cluster/test_purge_orphans.py::test_early_purge_leaves_the_search_for_orphans_to_a_later_one` |
-| J303 | [A restored table takes a copy of its sequence that another user owns](bugs/bug-J303-restore-takes-foreign-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_identity_does_not_take_the_copy_of_another_user` |
-| J304 | [RESTORE advances a sequence past an unrelated one that has had its name](bugs/bug-J304-restore-follows-namesake-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_dropped_sequence_of_the_same_name_is_no_copy` |
-| J305 | [Restored tables that shared a sequence return the same IDs](bugs/bug-J305-restored-tables-split-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_tables_share_a_sequence_although_one_had_got_a_new_one` |
-| J306 | [RESTORE PARTITION misses some rewrites by release 3](bugs/bug-J306-restore-misses-rewrite-of-release-3.md) | fixed | `tests/cluster/test_release_3_history.py::test_rewrite_of_an_empty_or_an_intermediate_table_is_noticed` |
-| J307 | [A damaged unused manifest makes each purge of its table fail](bugs/bug-J307-damaged-unused-tree-blocks-purge.md) | fixed | `tests/cluster/test_purge_orphans.py::test_purge_erases_the_blocks_of_a_damaged_unused_manifest` |
-| J401 | [A subquery read the previous row's currval](bugs/bug-J401-subquery-overtakes-sequence-call.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_that_would_overtake_a_sequence_call_is_refused` |
-| J402 | [A type change validated keys and generated columns that its statement drops](bugs/bug-J402-type-change-validates-dropped-constraints.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
-| J403 | [A second setval after ALTER SEQUENCE repeated the values of other sessions](bugs/bug-J403-second-setval-repeats-values.md) | fixed | `tests/cluster/test_sequence_calls.py::test_second_setval_cannot_return_to_the_values_of_other_sessions` |
-| J404 | [A filter reordered the rows of a set-returning function](bugs/bug-J404-filter-reorders-function-rows.md) | fixed | `tests/cluster/test_function_rows.py::test_filter_keeps_the_order_of_the_elements` |
-| J405 | [jsonb_array_elements in FROM needed a copy of the document for each element](bugs/bug-J405-elements-copy-their-document.md) | fixed | `tests/cluster/test_function_rows.py::test_elements_need_no_copy_of_their_document` |
-| J501 | [A time between a step back of the clock and the next commit was not refused](bugs/bug-J501-time-before-next-commit.md) | fixed | `tests/faults/test_history_clocks.py::test_time_that_the_primaries_have_shown_twice_is_refused` |
-| J502 | [A wrong `Date` during a takeover overruled a correct clock](bugs/bug-J502-wrong-date-at-takeover.md) | fixed | `tests/unit/replication/commit_clock_test.cpp::a_store_that_jumps_at_the_takeover_does_not_overrule_a_standby` |
-| J503 | [A late upload of a failed statement kept an erased value](bugs/bug-J503-late-upload-of-failed-statement.md) | fixed | `tests/faults/test_late_uploads.py::test_upload_of_a_failed_statement_that_lands_after_both_sweeps_is_deleted` |
-| J504 | [A backup lacked the blocks of a returned manifest](bugs/bug-J504-blocks-of-returned-manifest.md) | fixed | `tests/faults/test_accepted_losses.py::test_blocks_of_a_returned_manifest_reach_the_backup_through_its_successor` |
-| J601 | [With a `lock_timeout`, `SKIP LOCKED` skipped free rows](bugs/bug-J601-lock-timeout-skips-free-rows.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
-| J602 | [Queue workers got 40P01 beside a producer that updates their counter](bugs/bug-J602-exclusion-causes-deadlocks.md) | fixed | `tests/cluster/test_statement_restarts.py::test_delay_of_a_new_writer_causes_no_deadlock` |
-| J603 | [Beside a worker with `NOWAIT`, a statement restarted for ever and delayed all other writers](bugs/bug-J603-nowait-prolongs-exclusion.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
-| J604 | [A restore dropped a partition's `nextval` default without a warning](bugs/bug-J604-restore-drops-nextval-default.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_restore_keeps_the_default_of_one_partition` |
-| J605 | [Domains were outside the memory budget and the version cache](bugs/bug-J605-domains-outside-budget.md) | fixed | `tests/cluster/test_long_definitions.py::test_uncommitted_domains_count_towards_the_budget` |
-| J606 | [An open transaction kept evicted table versions outside the budget](bugs/bug-J606-transaction-keeps-versions-outside-budget.md) | fixed | `tests/cluster/test_long_definitions.py::test_versions_that_a_transaction_keeps_count_towards_the_budget` |
-| J701 | [RESTORE ignores the setval that followed the load of the restored rows](bugs/bug-J701-restore-ignores-setval-of-restored-rows.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_skips_a_set_position_below_the_limit` |
-| J702 | [DROP TABLE and RESTORE in one transaction repeat IDs](bugs/bug-J702-drop-and-restore-in-one-transaction.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_skips_the_values_of_a_copy_that_its_transaction_has_dropped` |
-| J703 | [A column's new sequence splits a shared one at a restore](bugs/bug-J703-owned-successor-splits-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_sequence_of_another_column_does_not_replace_a_shared_one` |
-| J704 | [RESTORE takes the serial sequence of an unrelated table](bugs/bug-J704-restore-spreads-wrong-default.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_sequence_of_another_column_does_not_replace_a_shared_one` |
-| J705 | [RESTORE exhausts a sequence whose setval to the limit was corrected](bugs/bug-J705-restore-undoes-restart-after-setval.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_ignores_an_earlier_setval_to_the_limit` |
-| J706 | [A cached plan misses the rename of a table in a view's constant](bugs/bug-J706-cached-view-plan-keeps-name.md) | fixed | `tests/cluster/test_view_dependencies_on_names.py::test_cached_plan_follows_the_rename_of_a_named_table` |
-| J707 | [The whole row of a table in a join with an alias shows a dropped column](bugs/bug-J707-whole-row-in-aliased-join.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[rows_in_joins]` |
-| J708 | [The statement in import's error confirms a discarded file](bugs/bug-J708-confirmation-copies-discarded-file.md) | fixed | `tests/cluster/transfer/test_import_archive.py::test_confirmation_omits_a_discarded_file` |
-| J709 | [The purge of a dropped partition's name misses it if a table has also had that name](bugs/bug-J709-purge-of-partition-with-namesake.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_of_a_namesake_follows_that_of_the_former_parent` |
-| J710 | [One corrupt read lets a purge delete the blocks of another table](bugs/bug-J710-corrupt-read-deletes-live-blocks.md) | fixed | `tests/cluster/test_purge_orphans.py::test_corrupt_read_deletes_no_block_of_another_table` |
-| J711 | [A purge leaves the blocks of a manifest that reads as corrupt only in its plan](bugs/bug-J711-corrupt-reads-leave-erased-value.md) | fixed | `tests/cluster/test_purge_orphans.py::test_corrupt_reads_leave_no_erased_value` |
-| J712 | [RESTORE PARTITION misses a rewrite by release 3 beside a TRUNCATE or a first INSERT](bugs/bug-J712-rewrite-beside-row-change.md) | fixed | `tests/cluster/test_release_3_history.py::test_rewrite_beside_a_truncation_is_noticed` |
-| J801 | [The check of J401 refuses statements that had the right answer](bugs/bug-J801-unused-subquery-refuses-sequence-call.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_in_an_unused_branch_does_not_fail` |
-| J802 | [An assigned subquery or a WITH query read the previous currval](bugs/bug-J802-assigned-subquery-overtakes-sequence-call.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_that_would_overtake_a_sequence_call_is_refused` |
-| J803 | [The column of jsonb_array_elements in FROM was not named value](bugs/bug-J803-json-elements-lack-value-column.md) | fixed | `tests/cluster/test_function_rows.py::test_column_of_json_elements_is_named_value` |
-| J804 | [UPDATE ... FROM expanded documents that join no target row](bugs/bug-J804-update-expands-unjoined-documents.md) | fixed | `tests/cluster/test_function_rows.py::test_change_expands_only_the_documents_of_its_target_rows` |
-| J805 | [USING could not read a generated column whose input its statement drops](bugs/bug-J805-using-cannot-read-cascaded-column.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[combined_actions]` |
-| J901 | [Beside a worker with `FOR SHARE`, a statement restarted for ever and delayed all other writers](bugs/bug-J901-for-share-prolongs-exclusion.md) | fixed | `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts` |
-| J902 | [After the loss of the counters, RESTORE left a sequence below the restored rows](bugs/bug-J902-restore-after-lost-counters-repeats-ids.md) | fixed | `tests/faults/test_accepted_losses.py::test_restore_passes_on_the_loss_of_the_position_at_its_version` |
-| J903 | [Many open transactions kept evicted table versions outside the budget](bugs/bug-J903-transactions-keep-versions.md) | fixed | `tests/cluster/test_version_memory.py` |
-| J904 | [A domain took twice its counted size](bugs/bug-J904-domains-take-twice-their-size.md) | fixed | `tests/cluster/test_long_definitions.py::test_uncommitted_domains_count_towards_the_budget` |
-| J951 | [Two corrupt reads of a former manifest let a purge keep the value](bugs/bug-J951-corrupt-reads-of-former-version.md) | fixed | `tests/cluster/test_purge_orphans.py::test_corrupt_reads_of_a_former_version_leave_no_erased_value` |
-| J952 | [Candidates that started together exceeded the request limit](bugs/bug-J952-candidates-start-together.md) | fixed | `tests/faults/test_store_behavior.py::test_candidates_that_start_together_stay_within_the_limit` |
-| K101 | [An object that returned to the source never reached the backup](bugs/bug-K101-returned-object-not-backed-up.md) | fixed | `tests/faults/test_accepted_losses.py::test_object_that_returns_to_the_source_reaches_the_backup` |
-| K102 | [A backup of a busy source with a damaged object never gave up](bugs/bug-K102-blocked-backup-never-ends.md) | fixed | `tests/faults/test_backup_damage.py::test_new_commits_do_not_prolong_a_run_that_meets_a_damaged_object` |
-| K103 | [A replica of a backup with a lost slot answered from before the gap](bugs/bug-K103-replica-of-damaged-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_replica_refuses_a_backup_with_a_lost_slot` |
-| K104 | [A purge was counted before the sweep of a crashed primary's uploads](bugs/bug-K104-purge-counted-before-sweep.md) | fixed | `tests/faults/test_late_uploads.py::test_purge_is_counted_after_the_sweep_of_a_crashed_primary` |
-| K201 | [lastval ignored the removal of its sequence and of the privilege](bugs/bug-K201-lastval-ignores-drop-and-revoke.md) | fixed | `tests/cluster/test_sequence_calls.py::test_lastval_needs_its_sequence_and_a_privilege` |
-| K202 | [IN compared a volatile operand in another order than PostgreSQL](bugs/bug-K202-order-of-in-comparisons.md) | fixed | `tests/cluster/test_sequence_calls.py::test_volatile_operand_of_in_is_compared_in_the_order_of_postgresql` |
-| K203 | [FOR UPDATE with WITH TIES did not lock the rows that OFFSET skips](bugs/bug-K203-with-ties-skips-unlocked-rows.md) | fixed | `tests/cluster/test_lock_waits.py::test_rows_before_the_offset_are_locked` |
-| K204 | [first_value over a window lost the order of a sorted input](bugs/bug-K204-window-loses-order-of-peers.md) | fixed | `tests/cluster/test_row_order.py::test_window_reads_peers_in_the_order_of_its_sorted_input` |
-| K301 | [An import doubled the rows of a staging table whose entries were deleted](bugs/bug-K301-deleted-staging-entries.md) | fixed | `tests/cluster/transfer/test_import_archive.py::test_refuses_files_of_a_staging_table_without_entries` |
-| K302 | [The purge of a dropped table's partition succeeds and purges nothing](bugs/bug-K302-purge-of-partition-of-dropped-table.md) | fixed | `tests/cluster/test_purge_scope.py::test_purge_names_the_dropped_table_of_a_partition` |
-| K303 | [An unqualified name misses the history of a dropped schema](bugs/bug-K303-history-of-dropped-schema.md) | fixed | `tests/cluster/test_past_reads.py::test_name_of_a_partition_in_a_dropped_schema_precedes_that_of_a_later_schema` |
-| K304 | [RESTORE PARTITION is refused after release 3 has added a key](bugs/bug-K304-restore-refused-after-key-of-release-3.md) | fixed | `tests/cluster/test_release_3_history.py::test_partition_is_restored_across_a_new_key` |
-| K305 | [A generated key name repeats that of another constraint](bugs/bug-K305-generated-key-name-repeats.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[generated_key_names]` |
-| K306 | [An open CREATE TABLE ... LIKE blocks the restart of its source's sequence](bugs/bug-K306-default-blocks-restart.md) | fixed | `tests/cluster/test_sequence_name_locks.py::test_open_copy_of_a_default_does_not_delay_a_restart` |
-| K307 | [A restored identity column keeps a narrower sequence](bugs/bug-K307-restored-identity-keeps-narrow-sequence.md) | fixed | `tests/cluster/test_restore_meaning.py::test_identity_sequence_gets_the_restored_type_of_its_column` |
-| K308 | [RESTORE TABLE says that a partition did not exist](bugs/bug-K308-restore-of-partition-table-names-no-parent.md) | fixed | `tests/cluster/test_restore_meaning.py::test_restore_of_a_partition_table_names_its_parent` |
-| K310 | [A restore by an owner without USAGE leaves a sequence that repeats IDs](bugs/bug-K310-restore-without-usage-repeats-ids.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_without_usage_is_refused_if_ids_would_repeat` |
-| K311 | [A restored sequence shows a last_value beyond its limit](bugs/bug-K311-restored-sequence-beyond-limit.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_exhausted_sequence_is_restored_at_its_limit` |
-| K401 | [Table versions held map pages that no cache counted](bugs/bug-K401-map-pages-outside-the-cache.md) | fixed | `tests/unit/cache/memory_cache_test.cpp::bounds_the_map_pages_that_its_table_versions_hold` |
-| K501 | [JSON functions expanded a value outside the memory budget](bugs/bug-K501-json-functions-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_expanded_value_stays_within_the_documented_size` |
-| K502 | [An error that quoted a large value took 40 times its size](bugs/bug-K502-error-message-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_expanded_value_stays_within_the_documented_size` |
-| K503 | [An upsert that changed a key refused a later row with the former key](bugs/bug-K503-upsert-of-former-key.md) | fixed | `tests/cluster/test_upsert_keys.py` |
-| M94 | [Index builds exceeded the documented memory](bugs/bug-M94-index-builds-outside-budget.md) | fixed | `tests/faults/test_resident_size.py::test_blocking_build_of_a_large_partition_stays_within_the_documented_size` |
-| Q46 | [An outer column in an outer join or a window works only on the lookup path](bugs/bug-Q46-outer-columns-in-joins-and-windows.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[outer_join_subqueries]` |
-| Q99 | [A condition on the result of EXCEPT fails for a removed row](bugs/bug-Q99-condition-below-except.md) | fixed | `tests/cluster/test_except_conditions.py::test_condition_does_not_fail_for_removed_row` |
-| V132 | [the purge of a detached partition left its keys in the former parent](bugs/bug-V132-purge-leaves-merged-entries.md), whose remainder was F609 | fixed | `tests/cluster/test_merged_index.py::test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_expired` |
-| V231 | The same bug as F803 | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_files_whose_rows_came_through_a_staging_table` |
-| Y101 | [`CREATE INDEX CONCURRENTLY` never ended beside loaders in two partitions](bugs/bug-Y101-index-build-needs-all-partitions.md) | fixed | `tests/cluster/test_concurrent_index.py::test_build_needs_no_two_busy_partitions_at_once` |
-| Y102 | [`LIMIT 1 FOR UPDATE NOWAIT` restarted without end](bugs/bug-Y102-nowait-restarts-without-end.md) | fixed | `tests/cluster/test_statement_restarts.py::test_every_kind_of_row_lock_delays_new_writers_after_many_restarts` |
-| Y103 | [A statement that locks partitions restarted without end](bugs/bug-Y103-partition-locks-restart-without-end.md) | fixed | `tests/cluster/test_statement_restarts.py::test_every_kind_of_row_lock_delays_new_writers_after_many_restarts` |
-| Y104 | [Two definitions of a sequence discard each other's reserved range](bugs/bug-Y104-definitions-discard-reserved-range.md) | fixed | `tests/cluster/test_sequences.py::test_sessions_with_different_options_share_the_reserved_range` |
-| Y105 | [nextval gets the error of a reservation under another definition](bugs/bug-Y105-nextval-gets-error-of-other-definition.md) | fixed | `tests/cluster/test_sequences.py::test_widened_sequence_ignores_the_errors_of_other_sessions` |
-| Y106 | [`DO NOTHING` did not await a small deletion in a loaded partition](bugs/bug-Y106-skip-passes-deletion-in-loaded-partition.md) | fixed | `tests/cluster/test_upsert_locks.py::test_skip_awaits_a_small_deletion_after_a_load_of_one_partition` |
-| Y107 | [A former primary with a wrong clock was not overruled in its next term](bugs/bug-Y107-former-primary-keeps-wrong-clock.md) | fixed | `tests/unit/replication/commit_clock_test.cpp::a_former_holder_with_a_wrong_clock_is_overruled_in_its_next_term` |
-| Y201 | [An import skipped the files of a dropped partition table of the same name](bugs/bug-Y201-entries-of-dropped-partition.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_the_entries_of_a_dropped_partition_table` |
-| Y202 | [An import stored a missing pandas timestamp as -infinity](bugs/bug-Y202-missing-timestamp-as-infinity.md) | fixed | `tests/cluster/transfer/test_import_times.py::test_lowest_integer_is_not_read_as_negative_infinity` |
-| Y203 | [Dumped roles lost SUPERUSER, and an MD5 verifier became the password](bugs/bug-Y203-restore-of-roles.md) | fixed | `tests/cluster/test_roles.py::test_md5_verifier_does_not_become_the_password` |
-| Y301 | [An index merge commits erased keys after the purge](bugs/bug-Y301-merge-outlasts-erasure.md) | fixed | `tests/cluster/test_purge_orphans.py::test_merge_that_outlasts_the_erasure_of_all_rows_is_discarded` |
-| Y302 | [A merged index segment that has lost a shard is never built again](bugs/bug-Y302-lost-shard-not-rebuilt.md) | fixed | `tests/cluster/test_merged_index.py::test_merged_segment_with_a_lost_shard_is_built_again` |
-| Y303 | [An erased key stays in the bounds of a detached partition](bugs/bug-Y303-deleted-value-in-received-files.md) | fixed | `tests/cluster/test_purge_receivers.py::test_purge_rewrites_a_table_that_has_received_a_deleted_value` |
-| Y304 | [After a failure, the same `reincarnate --accept-loss-at-lsn` command was refused](bugs/bug-Y304-repeated-reincarnation-refuses-its-option.md) | fixed | `tests/faults/test_repeated_reincarnation.py` |
-| Y305 | [A backup of a copy connected to the primary of the original](bugs/bug-Y305-backup-of-copy-connects-to-original.md) | fixed | `tests/faults/test_backup_link.py` |
-| Y306 | [Damaged transfers made `verify` and `reincarnate` call an intact log incomplete](bugs/bug-Y306-damaged-transfers-fail-log-audit.md) | fixed | `tests/faults/test_backup_damage.py::test_damaged_transfer_of_each_slot_is_repeated` |
-| Y307 | [A purge skips the block of a clone that existed within one transaction](bugs/bug-Y307-purge-skips-unused-tree.md) | fixed | `tests/unit/history/history_test.cpp::a_purge_takes_an_unused_tree_without_the_children_that_another_table_needs` |
-| Y308 | [A purge misses a staging table once the exchange is older than the history](bugs/bug-Y308-purge-forgets-expired-transfer.md) | fixed | `tests/cluster/test_purge_receivers.py::test_purge_ends_the_versions_of_a_receiver_after_the_transfer_has_expired` |
-| Y309 | [The promotion of a backup overwrote the checkpoint of the backup that followed it](bugs/bug-Y309-promotion-overwrites-following-backup.md) | fixed | `tests/faults/test_backup_damage.py::test_copy_of_a_backup_is_unchanged_by_the_promotion_of_its_source` |
-| Y310 | [On a replica of a backup, AS OF a later time omitted commits](bugs/bug-Y310-as-of-after-backup-position.md) | fixed | `tests/cluster/test_backup_replica.py::test_time_after_the_last_commit_of_the_backup_is_refused` |
-| Y311 | [The history hid a change of a table behind an added or dropped partition](bugs/bug-Y311-history-hides-table-change.md) | fixed | `tests/cluster/test_history.py::test_partition_rows_hide_no_change_of_the_table` |
-| Y312 | [RESTORE PARTITION gave NULL to a later column with a volatile or long default](bugs/bug-Y312-restore-omits-volatile-default.md) | fixed | `tests/cluster/test_restore_meaning.py::test_partition_from_before_a_default_without_one_value_is_refused` |
-| Y401 | [A sequence repeats the values that other sessions take during a RESTORE](bugs/bug-Y401-restore-repeats-concurrent-values.md) | fixed | `tests/cluster/test_concurrent_sequence_restore.py::test_restored_sequence_follows_the_values_of_other_sessions` |
-| Y402 | [A JSON expansion with a join condition ignores the guard in WHERE](bugs/bug-Y402-join-condition-loses-document-guard.md) | fixed | `tests/cluster/test_function_rows.py::test_conditions_on_a_table_guard_the_expansion_of_its_documents` |
-| Y403 | [A LEFT JOIN fails with 0A000 for a subquery in its condition](bugs/bug-Y403-subquery-in-outer-join-condition.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[outer_join_subqueries]` |
-| Y404 | [currval in a WITH query or a set-returning call precedes an earlier nextval](bugs/bug-Y404-currval-precedes-earlier-call.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_that_would_overtake_a_sequence_call_is_refused` |
-| Y405 | [A join with an alias loses the primary keys of its tables](bugs/bug-Y405-aliased-join-loses-primary-keys.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[rows_in_joins]` |
-| Y406 | [`array = ALL (correlated subquery)` took a NULL array for another value](bugs/bug-Y406-null-array-in-correlated-comparison.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[array_subqueries]` |
-| Y501 | [A constant term makes a LEFT JOIN with a subquery quadratic](bugs/bug-Y501-constant-term-loses-hash-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[outer_join_subqueries]` |
-| Y502 | [An inlined subquery reads the nextval of a later row](bugs/bug-Y502-inlined-subquery-after-variable-write.md) | fixed | `tests/cluster/test_sequence_calls.py::test_subquery_that_would_overtake_a_sequence_call_is_refused` |
-| Y503 | [nextval of a column overtakes the lastval of earlier rows](bugs/bug-Y503-variable-write-overtakes-lastval.md) | fixed | `tests/cluster/test_sequence_calls.py::test_write_for_one_row_is_ordered_with_the_reads_of_other_rows` |
-| Y504 | [The history showed `DROP TABLE` for a table that had lost only a partition](bugs/bug-Y504-history-names-drop-table.md) | fixed | `tests/cluster/test_history.py::test_partition_rows_hide_no_change_of_the_table` |
-| Y505 | [WHERE does not guard a JSON expansion in a correlated or locking query](bugs/bug-Y505-document-guard-in-subquery-and-lock.md) | fixed | `tests/cluster/test_function_rows.py::test_conditions_guard_an_expansion_that_stays_in_its_join` |
-| Y601 | [After a reverted type change, a named statement misread a described type](bugs/bug-Y601-reverted-type-change.md) | fixed | `tests/cluster/test_migrated_types.py::test_reverted_migration_misreads_no_described_type` |
-| Y602 | [A cached COPY description was missed after ATTACH or DETACH](bugs/bug-Y602-cached-copy-types-of-partition.md) | fixed | `tests/cluster/test_migrated_types.py::test_cached_description_follows_the_name_of_a_partition` |
-| Y603 | [An import deadlocked with itself behind a small pool](bugs/bug-Y603-import-deadlock-in-pool.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_batch_reads_its_proof_on_its_own_connection` |
-| Y604 | [A restored partition's CHECK kept outdated bounds](bugs/bug-Y604-bounds-of-restored-check.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_restore_keeps_the_check_of_single_partitions` |
-| Y701 | [A purge misses a receiver that was emptied and then restored](bugs/bug-Y701-purge-misses-restored-receiver.md) | fixed | `tests/cluster/test_purge_receivers.py::test_purge_rewrites_a_receiver_that_was_emptied_and_restored` |
-| Y703 | [A purge failed with 42P01 for a staging table that a job dropped meanwhile](bugs/bug-Y703-purge-reports-dropped-receiver.md) | fixed | `tests/cluster/test_purge_changed_receivers.py::test_purge_can_be_retried_if_the_receiver_loses_its_name` |
-| Y704 | [A purge is counted before the orphans of a running search are deleted](bugs/bug-Y704-purge-counted-before-orphans.md) | fixed | `tests/unit/history/orphan_search_test.cpp::counts_the_searched_purges_after_their_orphans_and_ends_after_a_day` |
-| Y705 | [A restarted candidate with a fast clock overruled the store](bugs/bug-Y705-fast-candidate-overrules-store.md) | fixed | `tests/unit/replication/commit_clock_test.cpp::the_served_time_of_a_fast_clock_does_not_confirm_that_clock` |
-| Y706 | [Every purge failed with 40001 after a receiver had dropped an emptied partition](bugs/bug-Y706-purge-fails-for-absent-partition.md) | fixed | `tests/cluster/test_purge_changed_receivers.py::test_purge_succeeds_after_the_removal_of_an_emptied_partition` |
-| Y801 | [A row at the limit makes RESTORE exhaust a sequence](bugs/bug-Y801-sentinel-row-exhausts-sequence.md) | fixed | `tests/cluster/test_restore_sequence_copies.py::test_restore_ignores_special_rows_at_or_beyond_the_limit` |
-| Y802 | [A sequence that was changed to NO CYCLE returns to low values at a takeover](bugs/bug-Y802-reservation-cycles-in-advance.md) | fixed | `tests/cluster/test_sequences.py::test_reservation_does_not_cycle_in_advance` |
-| Y803 | [RESTORE repeats concurrent values after CREATE TABLE or a forward setval](bugs/bug-Y803-restore-misses-recreated-table-and-setval.md) | fixed | `tests/cluster/test_concurrent_sequence_restore.py::test_restored_sequence_follows_a_block_that_another_session_has_reserved` |
-| Y804 | [RESTORE PARTITION refused a later column of a domain, and a table from LIKE](bugs/bug-Y804-false-refusal-of-partition-restore.md) | fixed | `tests/cluster/test_restore_meaning.py::test_domain_of_a_later_column_decides_about_null` |
-| Y901 | [The history showed a partition that was dropped and created again as `MAINTENANCE`](bugs/bug-Y901-replaced-partition-shown-as-maintenance.md) | fixed | `tests/cluster/test_history.py::test_partition_rows_hide_no_change_of_the_table` |
-| Y902 | [After a rename of the parent, an import skipped a dropped partition's files](bugs/bug-Y902-dropped-partition-of-renamed-table.md) | fixed | `tests/cluster/transfer/test_import_ledger.py::test_refuses_the_entries_of_a_dropped_partition_after_a_rename` |
-| Y903 | [A detached table kept the restored CHECK of other partitions](bugs/bug-Y903-detached-check-of-other-partition.md) | fixed | `tests/cluster/test_dumped_defaults.py::test_restore_keeps_the_check_of_single_partitions` |
-| Z101 | [The first primary after reincarnate follows its wrong clock](bugs/bug-Z101-incarnation-forgets-clock.md) | fixed | `tests/faults/test_history_clocks.py::test_first_primary_of_an_incarnation_continues_the_time` |
-| Z102 | [AS OF now() on the primary omits an acknowledged commit](bugs/bug-Z102-now-precedes-commit.md) | fixed | `tests/faults/test_history_clocks.py::test_present_time_selects_a_commit_that_is_dated_ahead_of_the_clock` |
-| Z201 | [Dropping thousands of large definitions at once fails with 53200](bugs/bug-Z201-large-drop-exceeds-budget.md) | not a bug | `tests/cluster/test_version_memory.py::test_statement_with_too_many_tables_changes_nothing` |
-| Z202 | [Open cursors kept table versions outside the budget](bugs/bug-Z202-cursors-keep-versions.md) | fixed | `tests/cluster/test_version_memory.py::test_versions_of_open_cursors_add_up` |
-| Z301 | [Dropping a primary key breaks a view with a whole row under an outer join](bugs/bug-Z301-dropped-key-breaks-whole-row.md) | fixed | `tests/cluster/test_statements.py::test_script_matches_postgres[rows_in_joins]` |
-| Z302 | [IN evaluated the items after its first match](bugs/bug-Z302-in-list-evaluates-later-items.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_values]` |
-| Z303 | [A conditional nextval overtakes the calls of earlier rows](bugs/bug-Z303-sequence-calls-run-by-chunk.md) | fixed | `tests/cluster/test_sequence_calls.py::test_write_for_one_row_is_ordered_with_the_reads_of_other_rows` |
-| Z401 | [A driver's retry of a binary COPY stored wrong values](bugs/bug-Z401-cached-copy-types.md) | fixed | `tests/cluster/test_migrated_types.py::test_binary_copy_that_repeats_a_cached_description_ends_the_connection` |
-| Z402 | [An import loaded a file again whose rows another COPY had added meanwhile](bugs/bug-Z402-copy-during-import.md) | fixed | `tests/cluster/transfer/test_import_proof.py::test_refuses_the_rows_of_an_older_entry_that_arrive_during_an_import` |
-| Z403 | [The documented copy of roles lost the membership of a name with ` GRANTED BY `](bugs/bug-Z403-role-name-with-granted-by.md) | fixed | `tests/cluster/test_pg_dump.py::test_documented_copy_of_roles_keeps_a_name_with_keywords` |
-| Z404 | [The catalogs omitted the foreign keys of a partition table](bugs/bug-Z404-foreign-keys-of-partitions.md) | fixed | `tests/cluster/test_dump_fidelity.py::test_catalogs_show_the_foreign_keys_of_a_partition` |
-
-## Fixed: found between releases 2 and 3
-
-| ID | Bug | State | Test |
-|---|---|---|---|
-| Q96 | [A guard that calls a function runs after the condition that it guards](bugs/bug-Q96-guard-that-calls-a-function.md) | fixed | `tests/cluster/test_refused_forms.py::test_outer_condition_stays_outside_materialized_query` |
-| Q124 | [An IN list of one item does not match an equality key](bugs/bug-Q124-false-errors-of-in-lists.md) | fixed | `tests/cluster/test_refused_forms.py::test_gives_the_values_of_postgresql` |
-| V05 | [EXISTS does not end a recursion that it reads through a query with two references](bugs/bug-V05-recursion-through-named-query.md) | fixed | `tests/cluster/test_refused_forms.py::test_exists_ends_a_recursion_through_another_named_query` |
-| V204 | [Views and CREATE TABLE AS dropped the domains of columns](bugs/bug-V204-domains-of-outputs.md) | fixed | `tests/cluster/statement_scripts/domain_outputs.sql`, `tests/cluster/test_feature_combinations.py::test_table_from_query_keeps_the_domain_of_a_cast` |
-| V241 | [A burst of more than 128 connections waited for a second](bugs/bug-V241-listen-backlog.md) | fixed | |
-| V251 | [An erased key stayed in `residency-plan`](bugs/bug-V251-erased-key-in-residency-plan.md) | fixed | |
-| V252 | [The dependents of a table that `reincarnate` dropped were unusable](bugs/bug-V252-dependents-of-a-lost-table.md) | fixed | |
-| V253 | [`fenceline_erased_purges` rose while the bucket still had the value](bugs/bug-V253-purge-counted-before-deletion.md) | fixed | |
-| V281 | [REVOKE from an owner had no effect, and a former owner kept its grants](bugs/bug-V281-revoke-from-owner.md) | fixed | |
-| V282 | [A GRANT that named REFERENCES, TRIGGER or MAINTAIN failed](bugs/bug-V282-references-privilege.md) | fixed | |
-| V283 | [A CHECK with a guard refused valid rows](bugs/bug-V283-guard-in-check.md) | fixed | |
-| V284 | [LOCK TABLE kept the old definitions of tables that it did not name](bugs/bug-V284-lock-keeps-other-definitions.md) | fixed | |
-| V285 | [RESTORE PARTITION and partition bounds skipped the constraints of a domain](bugs/bug-V285-unchecked-domain-values.md) | fixed | |
-| V286 | [ALTER COLUMN TYPE left a CHECK violated, or failed for a generated column](bugs/bug-V286-type-change-checks.md) | fixed | |
-| V287 | [A foreign key check read the referenced table again for each chunk of keys](bugs/bug-V287-foreign-key-chunks.md) | fixed | |
-| I120 | [Import loaded a grand total after a missed subtotal](bugs/bug-I120-grand-total-after-missed-subtotal.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet`, `test_refuses_a_grand_total_above_a_numeric_footer` |
-| I121 | [Import stored the escapes of COPY's text format unless the delimiter was a tab](bugs/bug-I121-copy-text-with-other-delimiter.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_an_ambiguous_file_needs_the_option_that_the_error_names`, `test_refuses_control_sequences_beside_a_value_in_quotes` |
-| L58 | [A cleanly stopped primary of release 1 is never forgotten](bugs/bug-L58-release-1-primary-not-forgotten.md) | fixed | `tests/faults/test_staleness.py::test_reads_continue_in_an_outage_after_a_stop_that_only_the_lease_records` |
-| M93 | [UPDATE ... FROM and DELETE ... USING held all their rows in memory](bugs/bug-M93-update-from-holds-all-rows.md) | fixed | `tests/cluster/test_streamed_rows.py::test_joined_update_exceeds_the_budget` |
-| N01 | [A late conditional slot write lost an acknowledged commit](bugs/bug-N01-late-conditional-write.md) | fixed | `tests/faults/test_commit_replacement.py`, `tests/unit/simulator/replaced_slot_test.cpp` |
-| N02 | [Import loaded deleted rows from a part of a table with a transaction log](bugs/bug-N02-part-of-a-table-with-a-log.md) | fixed | `tests/cluster/transfer/test_import_table_formats.py` |
-| N03 | [Import shifted early dates of Spark and Hive](bugs/bug-N03-hybrid-calendar.md) | fixed | `tests/unit/transfer/parquet_source_test.cpp` |
-| N04 | [ALTER TABLE ONLY changed the partitions](bugs/bug-N04-alter-table-only.md) | fixed | `tests/cluster/test_partitions.py::test_refused_change_has_its_sqlstate_and_changes_nothing` |
-| N05 | [A truncated file replaced a partition](bugs/bug-N05-truncated-file-replaces-partition.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_shrinks_a_partition_by_more_than_half_only_on_request`, `test_counts_a_concurrent_writers_rows_before_shrinking` |
-| N06 | [One refused object stopped all garbage collection](bugs/bug-N06-refused-object-stops-collection.md) | fixed | `tests/faults/test_collection.py::test_refused_object_keeps_no_other_garbage` |
-| N07 | [A recursive query that names itself in ORDER BY closed the connection](bugs/bug-N07-recursive-reference-in-order-by.md), as did [any exception](bugs/bug-N07-uncaught-exceptions.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[recursive_queries]`, `tests/unit/server/query_handler_test.cpp` |
-| N08 | [EXISTS over an unbounded recursion ran until the timeout](bugs/bug-N08-exists-over-unbounded-recursion.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[recursive_queries]` |
-| N09 | [An expired token reloaded no credentials](bugs/bug-N09-expired-token.md) | fixed | `tests/cluster/test_store_credentials.py::test_commit_succeeds_with_new_keys_after_the_store_rejects_the_old_ones`, `test_failed_source_is_not_replaced_by_the_next_one` |
-| N10 | [One 409 or 408 on an upload failed the transaction](bugs/bug-N10-transient-store-responses.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::repeats_each_request_except_a_conditional_write`, `tests/faults/test_store_behavior.py::test_commit_succeeds_once_after_a_transient_refusal` |
-| N11 | [Under 503s, changing DNS answers discarded the connections](bugs/bug-N11-changing-dns-answers.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::keeps_its_connections_after_throttling_although_the_dns_answer_changes`, `tests/unit/object_store/address_selector_test.cpp` |
-| N12 | [An idle TLS connection took 101 KiB outside the budget](bugs/bug-N12-idle-tls-connections.md) | fixed | `tests/cluster/test_tls_connections.py::test_idle_connections_keep_no_record_buffers` |
-| N13 | [The fill omitted the filters of a divided index shard](bugs/bug-N13-fill-omits-index-filters.md) | fixed | `tests/unit/residency/filler_test.cpp::loads_only_the_index_pages_and_filters_of_the_owned_hashes` |
-| N14 | [Lookups on a replica make changes on an idle primary fail](request-quota.md) | fixed | `tests/cluster/test_request_quota.py::test_change_proceeds_while_lookups_use_the_limit` |
-| N15 | [`latest` reads bypass the request limit](request-quota.md) | fixed | `tests/cluster/test_request_quota.py::test_latest_reads_stay_within_the_limit` |
-| N16 | [A replica that loses the primary keeps a scan quota of zero](request-quota.md) | fixed | `tests/cluster/test_request_quota.py::test_report_runs_after_the_primary_is_lost_in_an_overload` |
-| N17 | [A reconnect storm of TLS clients never ended](bugs/bug-N17-reconnect-storm.md) | fixed | `tests/unit/server/handshake_queue_test.cpp`, `handshake_pool_test.cpp`, `tests/cluster/test_tls_connections.py::test_drops_a_closed_handshake_only_before_its_signature` |
-| N18 | [`CREATE INDEX CONCURRENTLY` blocked writers](background-index-builds.md) | fixed | `tests/cluster/test_concurrent_index.py::test_writer_waits_for_no_upload_of_the_build`, `test_build_follows_changes_and_blocks_none` |
-| N19 | [Deleted values stayed in the bucket and in disk caches](bugs/bug-N19-erasure.md) | fixed | `tests/cluster/test_erasure.py::test_the_runbook_erases_a_key_an_indexed_value_and_a_dropped_column` |
-| N20 | [Sequelize cannot connect](bugs/bug-N20-N23-driver-statements.md) | fixed | `tests/cluster/test_driver_statements.py::test_sequelize_sets_its_time_zone` |
-| N21 | [Active Record cannot connect](bugs/bug-N20-N23-driver-statements.md) | fixed | `tests/cluster/test_driver_statements.py::test_active_record_sets_its_interval_style` |
-| N22 | [ADBC cannot connect](bugs/bug-N20-N23-driver-statements.md) | fixed | `tests/cluster/test_driver_statements.py::test_adbc_reads_the_receive_functions` |
-| N23 | [Errors lack the constraint, table and column fields](bugs/bug-N20-N23-driver-statements.md) | fixed | `tests/cluster/test_driver_statements.py::test_duplicate_key_error_names_its_constraint` |
-| Q104 | [Grouping sets confused a column with its cast](bugs/bug-Q104-column-and-cast-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
-| Q106 | [BETWEEN and IN did not match some keys of grouping sets](bugs/bug-Q106-comparison-keys-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_condition_that_resembles_a_grouping_set_key` |
-| Q109 | [JOIN USING of two types reads another input than PostgreSQL](bugs/bug-Q109-input-of-join-using.md) | fixed | `tests/cluster/test_sql_differential.py::test_equal_values_keep_their_sign_and_scale` |
-| Q110 | [NOT IN matches the key IN of a grouping set](bugs/bug-Q110-not-in-matches-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_condition_that_resembles_a_grouping_set_key` |
-| Q125 | [A negated array comparison matches another key of grouping sets](bugs/bug-Q125-negated-array-comparison-matches-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
-| Q141 | [EXCEPT and INTERSECT mishandle a float -0](bugs/bug-Q141-negative-zero-in-set-operations.md) | fixed | `tests/cluster/test_sql_differential.py::test_equal_values_keep_their_sign_and_scale` |
-| Q91 | [A constant key of grouping sets makes every equal constant NULL](bugs/bug-Q91-constant-grouping-set-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
-| R125 | [A copy of a stopped release 1 database lost its last commit silently](bugs/bug-R125-release-1-copy-without-last-slot.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_crashed_release_1`, `tests/cluster/test_released_formats.py::test_copy_of_release_1_without_its_last_commit_is_refused` |
-| R129 | [A complete release 1 database is refused after a failed commit](bugs/bug-R129-complete-release-1-database-is-refused.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::reports_no_damage_after_a_failed_commit_of_stopped_release_1` |
-| R130 | [A replica that is paused during a standby's stop awaits it in store outages](bugs/bug-R130-replica-paused-during-standby-stop.md) | fixed | `tests/faults/test_staleness.py::test_replica_that_is_paused_during_the_stop_of_a_standby_does_not_await_it` |
-| R97 | [Staleness is unbounded if a candidate with an alias starts after the primary has lost the store](bugs/bug-R97-alias-candidate-starts-in-outage.md) | fixed | `tests/faults/test_staleness.py::test_candidate_with_an_alias_that_starts_in_a_store_outage_is_awaited` |
-| S04 | [A repeated migration step blocked writers](bugs/bug-S04-migration-blocks-writers.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_migration_reads_no_block_under_the_lock`, `test_migration_follows_a_change_and_blocks_no_writer`, `test_migration_ends_under_continuous_writes_and_blocks_none` |
-| T102 | [After a migration, drivers stored values converted to the old type](bugs/bug-T102-jdbc-retry-declares-old-type.md) | fixed | `tests/clients/test_drivers.py::test_jdbc_stores_no_value_in_the_type_before_a_migration`, `tests/cluster/test_migrated_types.py` |
-| T131 | [A newly parsed query failed with 0A000 after a concurrent ADD COLUMN](bugs/bug-T131-changed-result-is-not-retryable.md) | fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_runs_or_is_retryable_after_a_new_column` |
-| T140 | [A retry acknowledged a commit whose slot write had no outcome yet](bugs/bug-T140-retry-acknowledges-unconfirmed-write.md) | fixed | `tests/faults/test_commit_confirmation.py::test_retry_waits_for_a_commit_that_is_visible_before_its_write_has_an_outcome` |
-| T65 | [COMMIT did not report the error of a cursor WITH HOLD](bugs/bug-T65-held-cursor-error-after-commit.md) | fixed | `tests/cluster/test_held_cursors.py::test_error_after_the_buffered_rows_prevents_the_commit` |
-| V01 | [Import skipped rows above an empty line as titles](bugs/bug-V01-rows-above-an-empty-line.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_an_empty_line_does_not_turn_complete_rows_into_titles` |
-| V02 | [An IN list with a float column compared exact numbers as floats](bugs/bug-V02-in-list-converts-operand.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[in_lists]` |
-| V03 | [Subtotals by prefixes or by age were refused](bugs/bug-V03-refused-subtotals.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[subtotal_reports]` |
-| V04 | [--header-line parsed the lines that it skips](bugs/bug-V04-header-line-parses-titles.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_header_line_skips_a_title_with_an_unclosed_quote` |
-| V06 | [A grouping set key that folds to a constant gave a false NULL](bugs/bug-V06-key-folds-to-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
-| V07 | [corr and regr_r2 tested the product of two sums for zero](bugs/bug-V07-zero-test-of-correlation.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[float_windows]` |
-| V101 | [A proxy's own page with status 200 confirmed an upload](bugs/bug-V101-proxy-confirms-upload.md) | fixed | `tests/cluster/test_store_proxy.py::test_repeats_an_upload_that_the_proxy_answers_itself` |
-| V102 | [A read without an ETag made the next compare-and-swap unconditional](bugs/bug-V102-empty-entity-tag.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::sends_no_unconditional_write_after_a_read_without_an_entity_tag` |
-| V103 | [A proxy's refusal was reported as a failed connection](bugs/bug-V103-refused-tunnel.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::names_the_status_of_a_refused_tunnel` |
-| V104 | [`no_proxy` did not match a name with a trailing dot](bugs/bug-V104-trailing-dot-in-no-proxy.md) | fixed | `tests/unit/object_store/proxy_selection_test.cpp::matches_a_domain_only_if_its_labels_end_the_host` |
-| V105 | [A window's keys changed the type of an IN list](bugs/bug-V105-window-call-in-a-list.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[in_lists]` |
-| V111 | [A clone shares the counter of a fully reserved sequence](bugs/bug-V111-clone-shares-a-sequence-counter.md) | fixed | `tests/cluster/test_restored_sequences.py::test_clone_of_a_fully_reserved_sequence_has_its_own_counter` |
-| V112 | [A copied sequence misses a later RESTART](bugs/bug-V112-copied-sequence-misses-a-restart.md) | fixed | `tests/cluster/test_restored_sequences.py::test_restored_sequence_continues_after_a_later_restart` |
-| V131 | [A table's first index merge brought erased keys back](bugs/bug-V131-merge-outlasts-vacuum.md) | fixed | `tests/cluster/test_merged_index.py::test_first_merge_keeps_no_key_that_vacuum_full_has_erased` |
-| V141 | [A clone took the name of another table's partition](bugs/bug-V141-partition-table-names.md) | fixed | `tests/cluster/test_partition_tables.py::test_no_other_table_takes_the_name_of_a_partition`, `test_restored_partitions_are_tables` |
-| V142 | [Sequence functions ran for other rows than in PostgreSQL](bugs/bug-V142-order-of-sequence-calls.md) | fixed | `tests/cluster/test_sequences.py::test_currval_does_not_return_the_value_of_another_row`, `tests/cluster/statement_scripts/sequences.sql` |
-| V143 | [A rolled-back ALTER SEQUENCE made values repeat](bugs/bug-V143-rolled-back-direction.md) | fixed | `tests/cluster/test_sequences.py::test_rolled_back_options_repeat_no_value` |
-| V144 | [RESTORE gave defaults the wrong sequence or position](bugs/bug-V144-restored-defaults.md) | fixed | `tests/cluster/test_restored_sequences.py` |
-| V145 | [RESTORE PARTITION was refused after SET NOT NULL](bugs/bug-V145-restore-after-not-null.md) | fixed | `tests/cluster/test_partition_tables.py::test_restore_of_a_partition_checks_a_later_not_null` |
-| V146 | [LOCK TABLE and LIKE did not find a partition](bugs/bug-V146-lock-of-a-partition.md) | fixed | `tests/cluster/test_partition_tables.py::test_lock_and_like_accept_a_partition` |
-| V147 | [An advisory lock did not prevent a lost update after an unknown outcome](bugs/bug-V147-advisory-lock-and-late-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_late_commit_fails_a_lock_holder` |
-| V148 | [A change with a subquery found no row after a wait](bugs/bug-V148-restart-with-subquery.md) | fixed | `tests/cluster/test_row_locks.py::test_subquery_selects_a_row_after_a_wait` |
-| V149 | [A purge left the rows of a table that ATTACH had rewritten](bugs/bug-V149-purge-after-rewriting-attach.md) | fixed | `tests/cluster/test_partition_tables.py::test_purge_ends_the_history_of_a_table_that_attach_has_rewritten` |
-| V171 | [A replica crashed when a plan took a partition's blocks from it](bugs/bug-V171-fill-crashes-after-plan-change.md) | fixed | `tests/unit/residency/fill_source_test.cpp::lists_no_block_once_it_holds_only_metadata` |
-| V190 | [A cached plan ignored a new partition that hides its table](bugs/bug-V190-partition-hides-planned-table.md) | fixed | `tests/cluster/test_partition_tables.py::test_new_partition_in_an_earlier_schema_hides_a_planned_table` |
-| V191 | [An exception through some functions aborted the server](bugs/bug-V191-empty-unwind-entries.md) | fixed | the lead's CI check |
-| V201 | [AS OF showed a replaced query through another view](bugs/bug-V201-replaced-inner-view.md) | fixed | `tests/cluster/test_feature_combinations.py::test_outer_view_does_not_show_a_replaced_query` |
-| V202 | [A second foreign key acted on rows that the first had cascaded](bugs/bug-V202-second-referential-action.md) | fixed | `tests/cluster/test_feature_combinations.py::test_second_action_does_not_take_cascaded_rows` |
-| V203 | [Restored expressions kept the former names of types](bugs/bug-V203-types-in-restored-expressions.md) | fixed | `tests/cluster/test_feature_combinations.py::test_restored_expressions_follow_their_types` |
-| V205 | [A column reference ignored its schema, and DELETE removed every row](bugs/bug-V205-schema-of-column-reference.md) | fixed | `tests/cluster/statement_scripts/qualified_columns.sql`, `tests/cluster/test_feature_combinations.py::test_view_does_not_depend_on_the_schemas_of_columns` |
-| V206 | [A past view cast to today's type of the same name](bugs/bug-V206-types-of-past-views.md) | fixed | `tests/cluster/test_feature_combinations.py::test_past_view_casts_to_the_types_of_its_position` |
-| V207 | [The default of a domain did not follow its sequence](bugs/bug-V207-sequence-in-domain-default.md) | fixed | `tests/cluster/test_feature_combinations.py::test_domain_refuses_a_sequence_in_its_default` |
-| V208 | [A type change dropped a default that equalled the domain's](bugs/bug-V208-own-default-equal-to-domain.md) | fixed | `tests/cluster/test_feature_combinations.py::test_own_default_survives_a_domain_with_the_same_default` |
-| V221 | [An import recorded its files for a table that had been replaced](bugs/bug-V221-table-replaced-during-import.md) | fixed | `tests/cluster/transfer/test_import_objects.py::test_refuses_a_table_that_is_replaced_between_batches` |
-| V222 | [An import loaded its files again into a restored table](bugs/bug-V222-import-into-restored-table.md) | fixed | `tests/cluster/transfer/test_import_objects.py::test_refuses_files_whose_rows_a_restored_table_has` |
-| V51 | [A successor with stalled snapshot writes kept the lease for minutes](bugs/bug-V51-stalled-snapshot-keeps-lease.md) | fixed | `tests/faults/test_commit_replacement.py::test_successor_that_cannot_write_a_checkpoint_is_replaced` |
-| V52 | [A stalled truncation blocked commits after a short expiry of the lease](bugs/bug-V52-truncation-blocks-commits.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::stalled_truncation_does_not_delay_the_checkpoint_of_a_contested_slot` |
-| V53 | [Throttling by KMS no longer lowered the read rate](bugs/bug-V53-kms-throttling-keeps-read-rate.md) | fixed | `tests/unit/object_store/admission_control_test.cpp::reports_throttling_with_status_400` |
-| V54 | [A database's first primary did not replace a successor with another endpoint](bugs/bug-V54-first-primary-refuses-takeover.md) | fixed | `tests/faults/test_takeover.py::test_first_primary_replaces_its_successor_with_another_endpoint` |
-| V81 | [A background build gave sliced blocks no bounds](bugs/bug-V81-sliced-blocks-get-no-bounds.md) | fixed | `tests/cluster/test_concurrent_index.py::test_build_gives_bounds_to_the_small_manifests_of_sliced_blocks` |
-| V82 | [Lock waits stalled the builds of other tables](bugs/bug-V82-lock-waits-stall-other-builds.md) | fixed | `tests/cluster/test_concurrent_index.py::test_locked_tables_delay_no_build_of_another_table` |
-| V83 | [`DROP COLUMN` kept the objects of the indexes that it dropped](bugs/bug-V83-drop-column-keeps-index-objects.md) | fixed | `tests/cluster/test_concurrent_index.py::test_drop_column_releases_the_objects_of_its_index` |
-| V84 | [`CREATE INDEX CONCURRENTLY` never reported refused uploads](bugs/bug-V84-build-hides-refused-uploads.md) | fixed | `tests/cluster/test_concurrent_index.py::test_statement_reports_refused_uploads` |
-
-## Fixed: known in release 1
-
-| ID | Bug | State | Test |
-|---|---|---|---|
-| A01 | [LIMIT over GROUP BY, DISTINCT or UNION loses its rows](bugs/bug-A01-limit-loses-rows.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[subquery_limits]` |
-| A02 | [Doubled sums, lost rows, a false comparison, the wrong relation and the wrong zone](bugs/bug-A02-wrong-answers-of-rewrites.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]` |
-| A04 | [Rarer wrong answers and false errors](bugs/bug-A04-rare-wrong-answers.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[function_edge_cases]` |
-| B01 | [A dropped superuser kept its rights in REPEATABLE READ](bugs/bug-B01-superuser-in-repeatable-read.md) | fixed | `tests/cluster/test_privilege_changes.py::test_repeatable_read_of_a_dropped_superuser_runs_nothing` |
-| B02 | [The start-up sweep deleted a nested database and foreign files](bugs/bug-B02-probe-sweep.md) | fixed | `tests/faults/test_restores.py::test_sweeps_keep_nested_databases_and_foreign_files` |
-| B03 | [An incomplete copy was accepted](bugs/bug-B03-incomplete-copy.md) | fixed | `tests/faults/test_restores.py::test_copy_that_lacks_only_commits_after_the_last_renewal_is_refused` |
-| B04 | [A primary that was paused through a restore ruined the bucket](bugs/bug-B04-paused-primary-after-restore.md) | fixed | `tests/faults/test_restores.py::test_paused_servers_of_an_earlier_incarnation_exit_without_writing` |
-| B05 | [A replica answered from a discarded history](bugs/bug-B05-replica-after-restore.md) | fixed | `tests/faults/test_restores.py::test_replica_stops_when_the_bucket_is_restored` |
-| B06 | [A candidate started on a log with a gap](bugs/bug-B06-log-gap.md) | fixed | `tests/faults/test_restores.py::test_log_with_missing_slots_is_refused` |
-| B07 | [`s3://b/tenant#2` opened the database `tenant`](bugs/bug-B07-store-url-suffix.md) | fixed | `tests/faults/test_store_behavior.py::test_ambiguous_store_url_is_refused` |
-| B08 | [A replica that was cut off served dropped users and tables for ever](bugs/bug-B08-unbounded-staleness.md) | fixed | `tests/faults/test_staleness.py::test_isolated_replica_refuses_and_resumes` |
-| B09 | [The detail of 23505 showed values to a user without SELECT](bugs/bug-B09-key-values-in-errors.md) | fixed | `tests/cluster/test_privilege_changes.py::test_errors_show_no_values_without_the_select_privilege` |
-| B10 | [A store with non-atomic preconditions passed the start-up check](bugs/bug-B10-non-atomic-store.md) | fixed | `tests/faults/test_store_behavior.py::test_refusal_of_a_non_atomic_store_stands_until_it_is_deleted` |
-| B11 | [Other local users could read and delete a local cluster](bugs/bug-B11-local-cluster-privacy.md) | fixed | `tests/cluster/test_local_privacy.py::test_cluster_writes_only_private_files`, `test_only_the_owner_gets_the_secrets_of_the_store` |
-| B12 | [The catalogs showed the old definition in REPEATABLE READ](bugs/bug-B12-catalogs-in-repeatable-read.md) | fixed | `tests/cluster/test_catalog_freshness.py::test_every_catalog_shows_the_replayed_definitions` |
-| C01 | [A dead client's statement kept its table lock](bugs/bug-C01-dead-client-lock.md) | fixed | `tests/cluster/test_client_connection.py::test_closed_client_loses_its_locks_and_its_pending_requests` |
-| C02 | [A timeout or cancel request waited for a stalled store](bugs/bug-C02-timeout-on-stalled-store.md) | fixed | `tests/cluster/test_cancellation.py::test_interrupts_a_commit_whose_upload_stalls` |
-| C03 | [One bad address of the store stopped writes](bugs/bug-C03-bad-store-address.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::avoids_a_failing_address_for_conditional_writes_too` |
-| C04 | [A stalled request was not retried](bugs/bug-C04-stalled-request.md) | fixed | `tests/faults/test_store_behavior.py::test_commit_succeeds_once_although_a_write_stalls` |
-| C05 | [A slow listing stopped truncation and collection](bugs/bug-C05-slow-listing.md) | fixed | `tests/faults/test_store_behavior.py::test_truncation_and_collection_continue_with_slow_listings` |
-| C06 | [Object Lock, encryption policies and versioning caused endless retries](bugs/bug-C06-bucket-settings.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::satisfies_a_policy_that_requires_encryption_headers_or_names_the_option` |
-| C07 | [SIGHUP ended the server](bugs/bug-C07-sighup-ends-server.md) | fixed | `tests/cluster/test_certificate_reload.py::test_sighup_without_a_certificate_keeps_the_server_running` |
-| C08 | [A certificate with a key of another type crashed the start](bugs/bug-C08-key-of-other-type.md) | fixed | `tests/cluster/test_certificate_reload.py::test_refuses_a_key_of_another_algorithm_and_names_both_files` |
-| C09 | [Sync did not flush](bugs/bug-C09-sync-flush.md) | fixed | `tests/cluster/test_client_connection.py::test_sync_flushes_before_the_next_statement_completes` |
-| C10 | [An early follower report dereferenced an empty optional](bugs/bug-C10-early-follower-report.md) | fixed | `tests/unit/replication/replication_node_test.cpp`, `refuses_a_follower_that_reports_during_construction` |
-| C11 | [Scans stalled after the loss of the primary](bugs/bug-C11-scans-stall-after-takeover.md) | fixed | `tests/unit/pool_simulator/simulation_test.cpp`, seed 9446 |
-| D01 | [Import misreads MariaDB's CSV, Parquet timestamps and Hive paths](bugs/bug-D01-misread-files.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py::test_imports_exactly_what_was_exported` |
-| E05 | [A cache owner without the store was never bypassed](bugs/bug-E05-owner-without-store.md) | fixed | `tests/faults/test_pool_failover.py::test_peers_read_the_misses_of_a_replica_without_a_store` |
-| E06 | [Concurrent wide lookups took gigabytes outside the budget](bugs/bug-E06-wide-lookups-memory.md) | fixed | `tests/cluster/test_wide_lookups.py::test_bounds_memory_of_concurrent_wide_lookups` |
-| E07 | [Idle connections kept their output buffers](bugs/bug-E07-idle-output-buffers.md) | fixed | `tests/cluster/test_memory_queue.py::test_releases_buffers_of_idle_connections` |
-| E09 | [Large constants occupied an I/O thread](bugs/bug-E09-large-constants-on-io-thread.md) | fixed | `tests/cluster/test_costly_binding.py::test_large_constants_are_bound_outside_the_io_threads` |
-| E10 | [Large statements that each fit failed each other](bugs/bug-E10-large-statements-fail-each-other.md) | fixed | `tests/cluster/test_memory_queue.py::test_runs_large_queries_in_turn` |
-| E13 | [EXPLAIN and EXPLAIN ANALYZE name different paths](bugs/bug-E13-explain-paths.md) | fixed | `tests/cluster/test_portal_queries.py::test_explain_shows_the_plan_that_runs` |
-| I01 | [`HEADER MATCH` accepts empty input](bugs/bug-I01-header-match-empty-input.md) | fixed | `tests/cluster/test_copy.py::test_input_is_read_as_postgres_reads_it` |
-| I02 | [Import skips rows above the header](bugs/bug-I02-rows-above-header.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_rows_above_the_header` |
-| I03 | [Import merges rows at a stray quote](bugs/bug-I03-stray-quote-merges-rows.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_does_not_merge_rows_between_two_quotes` |
-| I04 | [Import commits a prefix of a truncated file](bugs/bug-I04-file-changes-during-import.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_refuses_a_file_that_is_rewritten` |
-| I05 | [Import shifts the fields of an overlong row](bugs/bug-I05-shifted-fields.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_row_with_shifted_fields` |
-| I06 | [Import misreports its commit, and a retry doubles the rows](bugs/bug-I06-import-outcome.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_reports_an_unknown_outcome_after_a_signal_in_the_commit` |
-| I07 | [`--partition ""` appends](bugs/bug-I07-empty-partition-name.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_refuses_an_empty_partition_name` |
-| I08 | [Import discards a time of day or a UTC offset](bugs/bug-I08-import-discards-time.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_to_discard_a_time_or_an_offset` |
-| I09 | [The text of `--null` decides the notation](bugs/bug-I09-null-text-decides-notation.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_null_text_does_not_decide_the_notation` |
-| I10 | [Parquet floats and quoted `bytea` change on import](bugs/bug-I10-converted-values-change.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_keeps_a_parquet_value_of_another_type` |
-| I11 | [Import loads an ignored column, and drops an unnamed one](bugs/bug-I11-ignored-and-unnamed-columns.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_ignores_a_column_in_any_spelling` |
-| I12 | [A total row loads as data](bugs/bug-I12-total-rows.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_total_row_in_a_table_without_a_key` |
-| I13 | [Export replaces a file, its mode or a symbolic link](bugs/bug-I13-export-replaces-file.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_export_keeps_a_file_that_appears_meanwhile` |
-| I14 | [Import aborts on a Parquet batch above 4 GiB](bugs/bug-I14-large-parquet-batch.md) | fixed | `tests/unit/transfer/parquet_source_test.cpp::bounds_the_bytes_of_a_batch` |
-| I15 | [Import refuses listed numbers and some exported files](bugs/bug-I15-refused-valid-files.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_loads_an_integer_with_an_exponent_unless_it_may_be_rounded` |
-| I16 | [Exponents in text, the staging schema, and a partial file](bugs/bug-I16-float-text-staging-schema-partial-file.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_export_deletes_its_temporary_file_on_a_signal` |
-| L01 | [A holder with slow writes kept the standby out](bugs/bug-L01-unconfirmed-renewals.md) | fixed | `tests/faults/test_lease.py::test_holder_whose_renewals_are_never_confirmed_is_replaced` |
-| L02 | [A read of the log never ended under steady commits](bugs/bug-L02-endless-log-read.md) | fixed | `tests/faults/test_log_reads.py::test_reads_of_the_log_end_under_continuous_commits` |
-| L03 | [Write load cost the primary its lease](bugs/bug-L03-uploads-delay-lease.md) | fixed | `tests/unit/object_store/upload_queue_test.cpp::limits_concurrent_uploads_and_extends_the_deadlines_of_a_backlog` |
-| L04 | [A deletion of over 60 s stopped collection](bugs/bug-L04-long-deletion.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::gives_each_batch_of_a_deletion_its_own_timeout` |
-| L05 | [A damaged `lease` or `checkpoint` left no primary and no message](bugs/bug-L05-damaged-lease-or-checkpoint.md) | fixed | `tests/faults/test_log_reads.py::test_primary_repairs_a_damaged_checkpoint` |
-| L06 | [A former primary answered writes with 40001 or 0A000](bugs/bug-L06-former-primary-sqlstate.md) | fixed | `tests/faults/test_open_transactions.py::test_primary_without_the_store_sends_writers_elsewhere` |
-| L07 | [A restarted primary followed itself](bugs/bug-L07-primary-follows-itself.md) | fixed | `tests/faults/test_lease.py::test_restarted_primary_does_not_connect_to_itself` |
-| L08 | [A stalled `credential_process` ended all reloads](bugs/bug-L08-credential-process.md) | fixed | `tests/cluster/test_store_credentials.py::test_stalled_process_has_no_sockets_and_is_replaced` |
-| L09 | [A store outage stopped a replica that had not read the users](bugs/bug-L09-users-not-loaded.md) | fixed | `tests/cluster/test_store_outages.py::test_idle_replica_reads_changed_users_before_an_outage`, `test_server_is_not_ready_until_it_has_read_the_users` |
-| L10 | [A slot that took two lease periods to download was unreadable](bugs/bug-L10-large-slot.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::continues_a_log_read_past_its_deadline_while_it_makes_progress` |
-| L11 | [A draining standby took the lease, and a switchover failed between lease periods](bugs/bug-L11-switchover.md) | fixed | `tests/faults/test_lease.py::test_draining_standby_leaves_the_lease_to_others` |
-| L12 | [A catalog query on a cold primary made writes fail](bugs/bug-L12-catalog-query-starves-writes.md) | fixed | `tests/cluster/test_store_outages.py::test_catalog_query_on_cold_primary_leaves_quota_to_writes` |
-| L13 | [A join waited twice in a store outage](bugs/bug-L13-join-waits-twice.md) | fixed | `tests/cluster/test_store_outages.py::test_join_does_not_repeat_a_read_that_timed_out` |
-| M01 | [A GROUP BY beyond the memory budget aborted the server](bugs/bug-M01-aggregate-destructors-abort.md) | fixed | `tests/cluster/test_memory_queue.py::test_ends_statement_whose_cleanup_exceeds_the_budget` |
-| M02 | [A negative oid in a binary array aborted the server](bugs/bug-M02-oid-array-aborts.md) | fixed | `tests/cluster/test_array_transfer.py::test_converts_negative_integers_to_oids_and_back` |
-| M03 | [PREPARE with the type unknown[] aborted the server](bugs/bug-M03-unknown-array-aborts.md) | fixed | `tests/cluster/test_array_transfer.py::test_refuses_the_array_type_of_unknown` |
-| M04 | [A GROUP BY that was not read to its end leaked its states](bugs/bug-M04-aggregate-states-leak.md) | fixed | `tests/cluster/test_memory_release.py::test_frees_states_of_groups_that_are_not_read` |
-| M05 | [Small requests took gigabytes outside the budget](bugs/bug-M05-allocations-outside-budget.md) | fixed | `tests/cluster/test_amplified_requests.py::test_refuses_lookup_that_repeats_a_long_column` |
-| M06 | [Refused statements lowered the engine's memory limit](bugs/bug-M06-refusals-lower-engine-limit.md) | fixed | `tests/cluster/test_memory_release.py::test_refused_statements_leave_the_whole_budget_to_later_ones` |
-| M07 | [operator new threw inside DuckDB](bugs/bug-M07-throwing-operator-new.md) | fixed | `tests/cluster/test_planning_limits.py::test_refuses_planning_beyond_budget` |
-| M08 | [Canceled ordered aggregates kept part of the budget](bugs/bug-M08-canceled-aggregates-keep-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_frees_states_of_groups_that_are_not_read` |
-| M09 | [A timestamptz[] parameter at the minimum closed the connection](bugs/bug-M09-minimum-timestamp-array.md) | fixed | `tests/cluster/test_array_transfer.py::test_accepts_the_minimum_instant_in_a_western_time_zone` |
-| O01 | [The benchmark passes after every replica has died](bugs/bug-O01-benchmark-passes-without-replicas.md) | fixed | `tests/cluster/test_bench_exit_status.py::test_fails_if_the_replicas_die_after_the_job` |
-| O02 | [A second `cluster up` forgot its options](bugs/bug-O02-cluster-up-forgets-options.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_keeps_store_and_server_options` |
-| O03 | [`cluster down` on a copy stopped the original](bugs/bug-O03-copied-cluster-directory.md) | fixed | `tests/cluster/test_local_cluster.py::test_copied_directory_has_no_processes` |
-| O04 | [The write DSN hung behind a frozen primary](bugs/bug-O04-write-dsn-hangs.md) | fixed | `tests/cluster/test_local_cluster.py::test_write_dsn_passes_frozen_candidate` |
-| O05 | [`verify` waited for ever for an unreachable store](bugs/bug-O05-verify-without-store.md) | fixed | `tests/faults/test_log_reads.py::test_verify_fails_if_the_store_never_answers_its_listing` |
-| O06 | [`cluster up` ignored signals, and raced `start-node`](bugs/bug-O06-cluster-up-signals-and-races.md) | fixed | `tests/cluster/test_local_cluster.py::test_signal_ends_up_while_store_is_unreachable`, `test_start_node_waits_for_up` |
-| O07 | [An invalid configuration started a server](bugs/bug-O07-invalid-configuration.md) | fixed | `tests/cluster/test_configuration.py::test_refuses_invalid_configuration` |
-| O08 | [A candidate started without the permission to delete](bugs/bug-O08-permission-to-delete.md) | fixed | `tests/faults/test_takeover.py::test_server_refuses_a_store_that_denies_access` |
-| O09 | [Metrics omitted denied requests and refused connections](bugs/bug-O09-metrics-omit-failures.md) | fixed | `tests/cluster/test_store_outages.py::test_failure_metric_counts_denied_requests`, `test_error_metric_counts_refused_logins` |
-| O10 | [The benchmark passes without a job or a report](bugs/bug-O10-benchmark-exit-status.md) | fixed | `tests/cluster/test_bench_exit_status.py::test_fails_if_it_cannot_do_what_an_option_requests` |
-| Q01 | [A window aggregate over a million partitions is wrong](bugs/bug-Q01-window-over-many-partitions.md) | fixed | `tests/cluster/test_large_aggregates.py::test_ordered_window_aggregate_reads_only_its_partition` |
-| Q02 | [A parameter gets its type from the wrong use](bugs/bug-Q02-parameter-type-inference.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
-| Q03 | [A timestamptz literal in a default follows the inserting session](bugs/bug-Q03-default-literal-time-zone.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[column_defaults]` |
-| Q04 | [PREPARE applies the precision of a parameter type](bugs/bug-Q04-parameter-type-modifier.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
-| Q05 | [ROLLUP gives a subtotal the wrong key](bugs/bug-Q05-rollup-of-nested-keys.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[group_key_matching]` |
-| Q06 | [CST in Asia/Shanghai is read as Chicago time](bugs/bug-Q06-session-zone-abbreviations.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[zone_abbreviations]` |
-| Q07 | [json_agg over a large sorted subquery loses the order](bugs/bug-Q07-order-of-large-subquery.md) | fixed | `tests/cluster/test_large_aggregates.py::test_aggregate_keeps_order_of_large_sorted_subquery` |
-| Q08 | [An upsert gives a false 21000, and skips a NOT NULL check](bugs/bug-Q08-upsert-checks.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[conflict_conditions]` |
-| Q09 | [A join before LEFT JOIN LATERAL becomes a cross product](bugs/bug-Q09-join-before-lateral.md) | fixed | `tests/cluster/test_lateral_join_memory.py::test_join_condition_applies_before_the_lateral_join` |
-| Q10 | [An IN list of five constants fails in a shared WITH query, and escapes CASE](bugs/bug-Q10-in-list-as-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[in_lists]` |
-| Q11 | [CREATE INDEX breaks a prepared sum](bugs/bug-Q11-prepared-result-type.md) | fixed | `tests/cluster/test_extended_protocol.py::test_prepared_aggregate_survives_a_change_of_its_access_path` |
-| Q12 | [The actions of one ALTER TABLE run in another order](bugs/bug-Q12-alter-table-order.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[alter_table_order]` |
-| Q13 | [A date compared with an instant in a repeated midnight hour](bugs/bug-Q13-date-in-repeated-midnight.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_comparisons]` |
-| Q14 | [An exchange swaps the defaults 0 and -0](bugs/bug-Q14-exchange-zero-defaults.md) | fixed | `tests/cluster/test_exchanged_defaults.py::test_exchange_keeps_the_sign_of_a_zero_default` |
-| Q15 | [uuidv7() does not ascend, and clock_timestamp() is constant in a batch](bugs/bug-Q15-clock-functions.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_functions]` |
-| Q16 | [Different answers were documented instead of fixed](bugs/bug-Q16-listed-differences.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[json]` |
-| Q17 | [FILTER does not guard sort keys](bugs/bug-Q17-filter-and-sort-keys.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[aggregate_arguments]` |
-| Q18 | [An invalid default is accepted](bugs/bug-Q18-invalid-default.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[column_defaults]` |
-| Q19 | [Four settings are accepted without their effect](bugs/bug-Q19-settings-without-effect.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[setting_effects]` |
-| Q20 | [AKST is unknown, and the array limit counts a batch](bugs/bug-Q20-false-errors.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[zone_abbreviations]` |
-| R01 | [Without `checkpoint`, a candidate deleted every table](bugs/bug-R01-missing-checkpoint.md) | fixed | `tests/faults/test_restores.py::test_reincarnation_recovers_every_commit_without_a_mutable_object` |
-| R02 | [A flipped bit in a listing or a deletion result deleted a live object](bugs/bug-R02-corrupt-store-reply.md) | fixed | `tests/store_contract/amazon_behavior_test.cpp::repeats_a_listing_with_a_key_outside_its_prefix` |
-| R03 | [An acknowledged row of 385 MB could never be read or deleted](bugs/bug-R03-long-row-unreadable.md) | fixed | `tests/faults/test_long_rows.py::test_reads_and_deletes_a_row_whose_transfer_outlasts_the_store_timeout` |
-| R04 | [`reincarnate` and `verify` accepted a gap within the listing delay](bugs/bug-R04-gap-within-listing-delay.md) | fixed | `tests/faults/test_restores.py::test_gap_that_listings_do_not_show_yet_is_refused` |
-| R05 | [A primary survived the emptying of its bucket](bugs/bug-R05-emptied-bucket.md) | fixed | `tests/faults/test_restores.py::test_primary_stops_when_a_slow_deletion_of_the_database_reaches_identity` |
-| R06 | [A server on a copy followed the primary of the original](bugs/bug-R06-copy-follows-original.md) | fixed | `tests/faults/test_restores.py::test_replica_on_a_copy_does_not_follow_the_primary_of_the_original` |
-| R07 | [The emulator discards confirmed writes after a flipped bit](bugs/bug-R07-emulator-bit-flip.md) | fixed | `tests/tools/test_store_emulator_recovery.py::test_ignores_a_flipped_bit_in_a_deleted_object_and_refuses_one_in_a_live_object` |
-| R08 | [An emulator with closed standard streams overwrites its data](bugs/bug-R08-closed-standard-streams.md) | fixed | `tests/tools/test_store_emulator_recovery.py::test_keeps_objects_when_started_with_closed_standard_streams` |
-| R09 | [Deleting `lease` gave two primaries](bugs/bug-R09-deleted-lease.md) | fixed | `tests/faults/test_lease.py::test_lost_lease_is_replaced_only_after_its_validity` |
-| R10 | [A jump of a standby's clock ended a valid lease](bugs/bug-R10-standby-clock-jump.md) | fixed | `tests/faults/test_lease.py::test_clock_jump_of_a_standby_does_not_end_a_valid_lease` |
-| R11 | [Truncation deleted foreign keys](bugs/bug-R11-truncation-of-foreign-keys.md) | fixed | `tests/faults/test_restores.py::test_sweeps_keep_nested_databases_and_foreign_files` |
-| R12 | [A foreign key hid a gap from `verify`](bugs/bug-R12-gap-behind-foreign-key.md) | fixed | `tests/faults/test_restores.py::test_gap_after_the_last_lease_renewal_is_refused` |
-| R13 | [A late write of an interrupted `reincarnate` prevented every start](bugs/bug-R13-late-write-of-reincarnate.md) | fixed | `tests/faults/test_restores.py::test_late_write_of_an_interrupted_reincarnation_has_no_effect` |
-| R14 | [A candidate replaced a missing `identity`](bugs/bug-R14-missing-identity.md) | fixed | `tests/faults/test_restores.py::test_copy_without_identity_does_not_become_a_new_database` |
-| R15 | [`reincarnate` accepted a missing fence, and leaked uploads when repeated](bugs/bug-R15-reincarnate-fences-and-epochs.md) | fixed | `tests/faults/test_restores.py::test_repeated_reincarnation_collects_the_uploads_of_a_discarded_epoch` |
-| R16 | [With a dot segment in the prefix, nothing was collected](bugs/bug-R16-dot-segments.md) | fixed | `tests/unit/object_store/store_url_test.cpp::resolves_dot_segments` |
-| R17 | [`verify` reported damage on a healthy bucket](bugs/bug-R17-false-damage.md) | fixed | `tests/faults/test_log_reads.py::test_verify_takes_a_collected_object_neither_as_damage_nor_as_an_orphan` |
-| R18 | [An unknown record type aborted `serve` and `verify`](bugs/bug-R18-unknown-record-type.md) | fixed | `tests/unit/log/log_reader_test.cpp::refuses_slot_with_unknown_record_type` |
-| T01 | [A lock on an unchanged table was released before the commit was visible](bugs/bug-T01-early-lock-release.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_lock_holder_sees_the_commit_of_the_previous_one` |
-| T02 | [A transaction that was open across a takeover read its old table versions](bugs/bug-T02-lock-holder-after-takeover.md) | fixed | `tests/faults/test_open_transactions.py::test_takeover_fails_a_lock_holder` |
-| T03 | [A lock holder missed a commit that appeared after 08007](bugs/bug-T03-lock-holder-after-late-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_late_commit_fails_a_lock_holder` |
-| T04 | [A table that shadowed the target of a waiting write crashed the primary](bugs/bug-T04-shadowed-write-target.md) | fixed | `tests/cluster/test_lock_handover.py::test_write_follows_a_name_that_is_shadowed_during_its_lock_wait` |
-| T05 | [DDL in REPEATABLE READ used the old catalog](bugs/bug-T05-ddl-in-repeatable-read.md) | fixed | `tests/cluster/test_catalog_freshness.py::test_statements_do_not_resolve_names_in_a_replaced_catalog` |
-| T06 | [A pipelined COMMIT appeared after the documented check found it absent](bugs/bug-T06-commit-of-closed-connection.md) | fixed | `tests/cluster/test_lock_handover.py::test_transaction_of_a_closed_connection_does_not_commit_after_a_later_one` |
-| T07 | [57P01 or 40001 was reported for a job that had committed](bugs/bug-T07-refusal-after-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_stopping_server_answers_what_follows_a_commit` |
-| T08 | [`latest` was ignored once REPEATABLE READ had a snapshot](bugs/bug-T08-latest-after-snapshot.md) | fixed | `tests/faults/test_open_transactions.py::test_latest_applies_after_repeatable_read_has_a_snapshot` |
-| T09 | [The next writer saw a structure change that later failed](bugs/bug-T09-failed-definition-seen.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_writer_does_not_see_a_definition_whose_commit_fails` |
-| T10 | [Describe of a prepared statement gave the old columns](bugs/bug-T10-outdated-description.md) | fixed | `tests/cluster/test_session_protocol.py::test_description_of_a_statement_is_not_outdated` |
-| T11 | [Transaction modes could change within a savepoint](bugs/bug-T11-modes-in-savepoint.md) | fixed | `tests/cluster/test_session_protocol.py::test_savepoint_fixes_the_transaction_modes` |
-| T12 | [`fenceline_commit_lsn()` was 0 after an idempotent retry](bugs/bug-T12-commit-lsn-without-change.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_lsn_covers_what_a_write_without_effect_has_read` |
-| T13 | [An empty Query reported idle without a commit](bugs/bug-T13-empty-query-without-commit.md) | fixed | `tests/cluster/test_session_protocol.py::test_empty_query_commits_the_statements_before_it` |
-| U01 | [A dropped user's unused session became the next user of that name](bugs/bug-U01-recreated-user-session.md) | fixed | `tests/cluster/test_privilege_changes.py::test_session_without_a_statement_does_not_become_a_recreated_user` |
-| U02 | [A waiting statement or a bound portal kept a revoked SUPERUSER](bugs/bug-U02-superuser-during-wait.md) | fixed | `tests/cluster/test_privilege_changes.py::test_statement_is_authorized_after_its_wait_for_a_new_name` |
-| U03 | [A dropped user's waiting ALTER USER set the recreated user's password](bugs/bug-U03-password-of-recreated-user.md) | fixed | `tests/cluster/test_privilege_changes.py::test_waiting_statement_does_not_act_as_a_recreated_user` |
-| U04 | [REVOKE ON ALL TABLES missed a table that was renamed during its wait](bugs/bug-U04-revoke-misses-renamed-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_revocation_on_all_tables_covers_tables_that_appear_during_its_wait` |
-| U05 | [An open password change blocked all administration](bugs/bug-U05-password-change-blocks-administration.md) | fixed | `tests/cluster/test_privilege_changes.py::test_open_password_change_does_not_block_administration` |
-| U06 | [A start-up parameter could store invalid UTF-8](bugs/bug-U06-startup-parameter-encoding.md) | fixed | `tests/cluster/test_session_protocol.py::test_startup_parameter_must_be_valid_text` |
-| U07 | [Sockets that never logged in used up `--max-connections`](bugs/bug-U07-sockets-without-login.md) | fixed | `tests/cluster/test_session_protocol.py::test_sockets_without_a_login_do_not_count_as_connections` |
-| W01 | [A slowly fed COPY ignored its timeout and cancel requests](bugs/bug-W01-slow-copy-input.md) | fixed | `tests/cluster/test_session_protocol.py::test_timeout_ends_a_slowly_fed_copy` |
-| W02 | [A pipeline whose client stopped reading kept its locks](bugs/bug-W02-unread-pipeline.md) | fixed | `tests/cluster/test_session_protocol.py::test_timeout_releases_the_lock_of_a_pipeline_that_is_not_read` |
-| W03 | [`lock_timeout` was ignored by several waits](bugs/bug-W03-lock-timeout-sites.md) | fixed | `tests/cluster/test_lock_handover.py::test_lock_timeout_limits_the_wait_for_the_previous_commit` |
-| W04 | [LIKE and chains of GROUP BY kept a core busy after the timeout](bugs/bug-W04-cpu-after-timeout.md) | fixed | `tests/cluster/test_planning_limits.py::test_plans_a_long_chain_of_steps` |
-| W05 | [An error in a parallel window left threads spinning](bugs/bug-W05-window-threads-spin.md) | fixed | `tests/cluster/test_memory_release.py::test_error_in_a_parallel_window_ends_all_its_threads` |
-| W06 | [Interleaved list partitions, or one message of many lookups, stalled an I/O thread](bugs/bug-W06-io-thread-stalls.md) | fixed | `tests/cluster/test_list_partition_search.py::test_cost_does_not_depend_on_the_interleaving_of_list_values` |
-| W07 | [The wait for `min_lsn` ignored cancellation, and CREATE INDEX its timeout](bugs/bug-W07-uninterrupted-waits.md) | fixed | `tests/cluster/test_cancellation.py::test_interrupts_a_wait_for_a_position` |
-| W08 | [A cancel request failed over TLS, or hit the next statement](bugs/bug-W08-cancel-requests.md) | fixed | `tests/cluster/test_session_protocol.py::test_cancel_request_over_tls_ends_a_copy_without_input` |
-| W09 | [The idle timeout closed the connection without 25P03](bugs/bug-W09-idle-timeout-sqlstate.md) | fixed | `tests/cluster/test_session_protocol.py::test_idle_timeout_reports_its_sqlstate` |
-| X01 | [A replica filled from the store before it knew its peers](bugs/bug-X01-fill-before-member-list.md) | fixed | `tests/cluster/test_resident_data.py::test_copies_damaged_pieces_from_the_other_owner` |
-| X02 | [A statement took over 300 s under ThreadSanitizer](bugs/bug-X02-quadratic-split-under-sanitizer.md) | fixed | `tests/cluster/test_planning_limits.py::test_refuses_planning_beyond_budget` |
-| X03 | [A crashed server could pass a test](bugs/bug-X03-unchecked-exit-status.md) | fixed | `tests/cluster/test_local_cluster.py::test_crashed_server_fails_the_test` |
-| X04 | [Checks that tolerated too much](bugs/bug-X04-tolerant-checks.md) | fixed | `tests/cluster/test_client_connection.py::test_fast_pipeline_shares_packets_among_its_replies` |
-
-## Fixed: found between releases 1 and 2
-
-| ID | Bug | State | Test |
-|---|---|---|---|
-| C120 | [The retry advice doubled the rows of a JDBC batch in autocommit mode](bugs/bug-C120-jdbc-batch-retry-advice.md) | fixed | None: only the documents changed |
-| C121 | [The connection advice named options that asyncpg lacks](bugs/bug-C121-connection-advice-names-libpq-options.md) | fixed | None: only the documents changed |
-| C122 | [The advice on reading one's own writes failed behind a transaction pooler](bugs/bug-C122-commit-lsn-behind-a-pooler.md) | fixed | None: only the documents changed |
-| I122 | [Import refused an exported file with a path](bugs/bug-I122-export-without-mark.md) | fixed | `tests/cluster/transfer/test_import_fidelity.py`, the exported table with `C:\temp` |
-| I20 | [A repeated header loads as a row](bugs/bug-I20-repeated-header.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_repeated_header` |
-| I21 | [Import skips the empty file of a failed export in a directory](bugs/bug-I21-empty-file-in-directory.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_an_empty_data_file_in_a_directory` |
-| I22 | [Import commits the truncated output of a pipe](bugs/bug-I22-truncated-pipe.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_refuses_a_pipe_that_ends_inside_a_line` |
-| I30 | [With escapes, `NULL` loads as text](bugs/bug-I30-escaped-file-null-word.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_refuses_ambiguous_columns_without_names` |
-| I31 | [`--escape backslash` strips quotes and merges rows](bugs/bug-I31-escaped-file-quotes.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_refuses_ambiguous_columns_without_names` |
-| I32 | [`--escape backslash` changes carriage returns, BLOBs and numeric escapes](bugs/bug-I32-escaped-file-values.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_reads_escaped_bytea_as_bytes_or_hexadecimal` |
-| I33 | [A directory import loads an unfinished export](bugs/bug-I33-directory-loads-partial-export.md) | fixed | `tests/cluster/transfer/test_transfer_outcome.py::test_import_skips_the_file_of_an_unfinished_export` |
-| I34 | [Standard input takes values from the working directory, and `--columns` shifts fields](bugs/bug-I34-values-from-wrong-source.md) | fixed | `tests/cluster/transfer/test_import_inputs.py::test_standard_input_takes_no_value_from_the_working_directory` |
-| I41 | [A stray quote merges rows that have no typed values](bugs/bug-I41-stray-quote-without-typed-values.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_does_not_merge_rows_without_typed_values` |
-| I42 | [A total loads after a row number, with `--null`, or with the sum 0](bugs/bug-I42-total-after-row-number.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_total_with_a_row_number_null_text_or_zero_sum` |
-| I43 | [`--ignore-column _id` discards `id`](bugs/bug-I43-ignored-underscore-name.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_ignoring_a_name_with_a_leading_underscore_keeps_the_plain_name` |
-| I44 | [A second header in another spelling or order loads as a row](bugs/bug-I44-second-header-spelling.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_second_header_in_any_order_and_spelling` |
-| I45 | [Fields shift after an ignored column, or below a trailing delimiter](bugs/bug-I45-shift-after-ignored-column.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_row_with_shifted_fields` |
-| I46 | [Import refuses ordinary files of release 1](bugs/bug-I46-ordinary-files-refused.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_skips_titles_above_a_text_column`, `test_loads_trailing_delimiters_that_shift_no_field` |
-| I47 | [The emulator takes a flipped bit for a torn append](bugs/bug-I47-flipped-bit-resembles-torn-append.md) | fixed | `tests/unit/store_emulator/segment_store_test.cpp::keeps_contents_or_refuses_to_open_after_any_bit_flip` |
-| I48 | [SIGHUP ends `nohup fenceline cluster up`](bugs/bug-I48-nohup-cluster-up.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_ignores_sighup_under_nohup` |
-| I49 | [A Parquet FLOAT loads as another number than in release 1](bugs/bug-I49-parquet-float-upgrade.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_keeps_a_parquet_value_of_another_type` |
-| I50 | [A row above the header is skipped if its text ends with a colon](bugs/bug-I50-row-with-colon-above-header.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_rows_that_resemble_titles` |
-| I51 | [Import loads a rounded integer, and export fails in rare cases](bugs/bug-I51-transfer-edge-cases.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_loads_an_integer_with_an_exponent_unless_it_may_be_rounded` |
-| I60 | [Import loaded the subtotals of a spreadsheet](bugs/bug-I60-more-total-rows.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet` |
-| I61 | [Import loaded rounded integers, and discarded a time of day](bugs/bug-I61-rounded-identifiers.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_a_rounded_identifier` |
-| I62 | [Import lost or doubled the rows of concatenated or linked files](bugs/bug-I62-concatenated-files.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_concatenated_parquet_files`, `tests/cluster/transfer/test_import_row_structure.py::test_refuses_a_file_that_a_symbolic_link_includes_twice`, `test_refuses_concatenated_files_of_one_column_or_without_a_header` |
-| I63 | [The fixes of I60 to I62 refused ordinary files](bugs/bug-I63-refused-ordinary-files.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_loads_the_exact_exponents_of_java_and_r`, `tests/cluster/transfer/test_import_row_structure.py::test_loads_a_single_value_that_resembles_a_column_name`, `test_loads_names_that_contain_the_label_of_a_total` |
-| I90 | [Import loaded all totals after a one-row subtotal without a blank](bugs/bug-I90-subtotal-without-a-blank.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_totals_without_a_blank_after_a_group_of_one_row` |
-| I91 | [Import loaded totals with punctuation or a rounding difference](bugs/bug-I91-total-labels.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_totals_of_a_spreadsheet` |
-| I92 | [The fixes of I90 and I91 misjudged ordinary files](bugs/bug-I92-regressions-of-total-rules.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_loads_names_that_contain_the_label_of_a_total`, `test_refuses_the_totals_of_a_spreadsheet` |
-| L100 | [The retry of an undone drain succeeded without another replica](bugs/bug-L100-retry-of-undone-drain.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_does_not_succeed_without_another_replica` |
-| L101 | [The retry of an undone drain succeeded after a quick restart](bugs/bug-L101-report-of-cancelled-drain.md) | fixed | `tests/unit/residency/plan_publisher_test.cpp`, `IgnoresReportsOfACancelledDrain` |
-| L20 | [A full cache disk blocked a drain](bugs/bug-L20-drain-with-full-disk.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_ends_although_a_next_owner_cannot_write` |
-| L21 | [A piece that no next owner could load blocked a drain](bugs/bug-L21-drain-with-unloadable-piece.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_drain_ends_although_an_object_is_unreadable` |
-| L22 | [A replica restarted with `--warm-cache=false` never evicted its pieces](bugs/bug-L22-pieces-without-fill.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_replica_without_a_fill_releases_the_pieces_of_an_earlier_run` |
-| L23 | [`FENCELINE_INDEX_SUMMARY_INTERVAL` was ignored](bugs/bug-L23-renamed-option-variable.md) | fixed | None: no option has an earlier name now |
-| L24 | [A drain was refused just after a replica joined](bugs/bug-L24-drain-refused-after-join.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_waits_for_a_replica_that_has_just_connected` |
-| L30 | [A former primary answered EXECUTE of a write with 40001](bugs/bug-L30-execute-on-former-primary.md) | fixed | `tests/faults/test_open_transactions.py::test_primary_without_the_store_sends_writers_elsewhere` |
-| L31 | [A catalog query starved behind lookups](bugs/bug-L31-catalog-query-starves.md) | fixed | `tests/cluster/test_store_outages.py::test_catalog_query_on_cold_primary_ends_while_lookups_use_the_quota` |
-| L32 | [A nearly full cache disk still blocked a drain](bugs/bug-L32-drain-with-nearly-full-disk.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_full_while_only_smaller_pieces_can_be_written` |
-| L33 | [A drain ended early after a full disk had recovered](bugs/bug-L33-drain-ends-early.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_not_full_once_the_unwritten_piece_has_no_demand` |
-| L53 | [The upload queue made commits time out on a store with slow writes](bugs/bug-L53-slow-uploads-in-queue.md) | fixed | `tests/unit/object_store/upload_queue_test.cpp::applies_a_higher_limit_to_slow_uploads` |
-| L57 | [No candidate took over while `checkpoint` was damaged](bugs/bug-L57-idle-damaged-checkpoint.md) | fixed | `tests/faults/test_log_reads.py::test_standby_takes_over_despite_a_damaged_checkpoint` |
-| L59 | [`latest` timed out on a replica with slow store reads under steady commits](bugs/bug-L59-latest-with-slow-reads.md) | fixed | `tests/faults/test_log_reads.py::test_latest_read_ends_within_ten_round_trips_under_continuous_commits`, `tests/faults/test_log_reads.py::test_latest_read_meets_the_default_timeout_under_continuous_commits` |
-| L60 | [`cluster up` ignored a long lease period in a configuration file](bugs/bug-L60-cluster-up-lease-in-file.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_waits_for_long_lease_after_crash` |
-| L70 | [Slow uploads used every file descriptor](bugs/bug-L70-uploads-exhaust-file-descriptors.md) | fixed | `tests/unit/object_store/upload_queue_test.cpp::uses_at_most_half_of_the_file_descriptors` |
-| L71 | [Nothing reported why a drain waited for a block that the store denies](bugs/bug-L71-denied-block-is-not-logged.md) | fixed | `tests/faults/test_unloadable_pieces.py::test_denied_block_is_logged_and_the_drain_ends_once_it_is_readable` |
-| L80 | [A drain waited for the grace period of another replica](bugs/bug-L80-drain-waits-for-absent-replica.md) | fixed | `tests/faults/test_pool_failover.py::test_drain_does_not_wait_for_an_absent_replica` |
-| L81 | [A full disk blocked a drain while a table was updated](bugs/bug-L81-full-disk-under-updates.md) | fixed | `tests/unit/residency/fill_scheduler_test.cpp`, `is_full_although_the_largest_unwritten_piece_is_replaced` |
-| L82 | [Refused drains took effect, and stopped the planning](bugs/bug-L82-concurrent-drains.md) | fixed | `tests/faults/test_pool_failover.py::test_concurrent_drains_leave_one_replica`, `test_former_primary_reports_no_moving_ranges` |
-| L85 | [After a primary of release 1, a damaged `checkpoint` made every takeover time out](bugs/bug-L85-takeover-timeout-after-release-1.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::takes_over_with_damaged_checkpoint_and_lease_without_next_slot` |
-| L88 | [A drain stopped the planning after the last other replica died](bugs/bug-L88-drain-without-other-replica.md) | fixed | `tests/unit/residency/residency_planner_test.cpp`, `uses_a_draining_member_once_no_other_remains`; `tests/faults/test_pool_failover.py::test_drain_that_loses_the_last_other_replica_is_undone` |
-| L89 | [A drain used the state from before a replica's restart](bugs/bug-L89-drain-after-restart.md) | fixed | `tests/faults/test_pool_failover.py::test_restart_ends_a_drain_before_the_next_call` |
-| L90 | [A server that started before the repair of a snapshot exited](bugs/bug-L90-start-during-snapshot-repair.md) | fixed | `tests/faults/test_log_reads.py::test_starting_server_waits_for_the_replacement_of_a_snapshot` |
-| L91 | [A stopping primary closed the connections of undecided commits without an error](bugs/bug-L91-stop-with-undecided-commits.md) | fixed | `tests/faults/test_commit_confirmation.py::test_stopping_primary_answers_an_undecided_commit` |
-| L92 | [A damaged first fence prevented every start, `verify` and `reincarnate`](bugs/bug-L92-damaged-first-fence.md) | fixed | `tests/faults/test_restores.py::test_damaged_first_fence_prevents_no_start_and_is_replaced` |
-| L93 | [`verify` listed live objects as orphans](bugs/bug-L93-live-objects-as-orphans.md) | fixed | `tests/faults/test_restores.py::test_upload_of_an_open_transaction_is_no_orphan` |
-| L94 | [One missing block stopped a table's migration, which repeated its work for ever](bugs/bug-L94-missing-block-stops-migration.md) | fixed | `tests/cluster/test_released_formats.py::test_missing_block_stops_only_the_migration_of_its_partition` |
-| M100 | [An UPDATE with joins by primary keys held its rows, depending on the order of FROM](bugs/bug-M100-primary-key-joins-in-another-order.md) | fixed | `tests/cluster/test_streamed_rows.py::test_update_joins_by_primary_keys_in_any_order` |
-| M20 | [A comparison with a long array ignored the timeout](bugs/bug-M20-any-ignores-timeout.md) | fixed | `tests/cluster/test_memory_release.py::test_timeout_ends_a_comparison_with_a_long_array` |
-| M21 | [ORDER BY with 100,000 keys ignored the timeout](bugs/bug-M21-sort-keys-ignore-timeout.md) | fixed | `tests/cluster/test_limits.py::test_refuses_statement_beyond_limit` |
-| M40 | [max(text) in a restarted or limited GROUP BY used up the budget](bugs/bug-M40-restarted-aggregates-leak-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_frees_states_of_groups_that_are_not_read` |
-| M41 | [A window aggregate with a tracked state omitted rows of its frame](bugs/bug-M41-window-loses-frame-rows.md) | fixed | `tests/cluster/test_window_frames.py::test_aggregates_with_heap_states_match_postgres` |
-| M42 | [&&, @> and LIKE used a core long after the timeout](bugs/bug-M42-array-operators-ignore-timeout.md) | fixed | `tests/cluster/test_memory_release.py::test_timeout_ends_a_comparison_with_a_long_array` |
-| M43 | [max(text) was slow, and a 4 MB array was refused](bugs/bug-M43-cost-of-counted-values.md) | fixed | `tests/cluster/test_memory_release.py::test_returns_a_long_array_within_a_small_budget` |
-| M44 | [Concurrent lookups of long rows failed each other instead of waiting](bugs/bug-M44-long-row-lookups-fail-each-other.md) | fixed | `tests/faults/test_long_rows.py::test_concurrent_lookups_of_long_rows_wait_for_memory`, `test_lookup_does_not_wait_for_a_client_that_does_not_read` |
-| M60 | [Large reports made a server exceed its documented memory](bugs/bug-M60-resident-size-exceeds-bound.md) | fixed | `tests/faults/test_resident_size.py::test_concurrent_reports_stay_within_the_documented_size` |
-| M61 | [A query in a transaction that had written did not wait for memory](bugs/bug-M61-read-after-write-does-not-wait.md) | fixed | `tests/cluster/test_memory_queue.py::test_restarts_read_of_own_changes` |
-| M62 | [Concurrent reports leaked the memory budget](bugs/bug-M62-refused-reallocation-leaks-budget.md) | fixed | `tests/cluster/test_memory_release.py::test_refused_growth_of_a_partial_result_releases_the_budget`, `tests/cluster/test_partial_aggregates.py::test_owner_releases_its_reservation_after_a_refused_growth_of_the_result` |
-| M63 | [An idle cursor kept the reservation for a long row that it had sent](bugs/bug-M63-idle-cursor-keeps-result-reservation.md) | fixed | `tests/faults/test_long_rows.py::test_suspended_portal_releases_the_memory_of_a_sent_row` |
-| M90 | [A cursor that had waited for memory failed with 53200](bugs/bug-M90-cursor-rows-outside-grant.md) | fixed | `tests/cluster/test_memory_queue.py::test_restarted_cursor_retains_rows_within_its_grant` |
-| M91 | [MERGE held all its changed rows in memory](bugs/bug-M91-merge-holds-all-rows.md) | fixed | `tests/cluster/test_external_sort.py::test_merge_of_rows_that_exceed_the_budget` |
-| M92 | [A scan of scattered or long rows failed with 53200](bugs/bug-M92-result-buffer-undercounts.md) | fixed | `tests/cluster/test_streamed_rows.py::test_query_returns_one_row_of_each_chunk` |
-| O11 | [`cluster up` timed out before a long lease expired](bugs/bug-O11-cluster-up-long-lease.md) | fixed | `tests/cluster/test_local_cluster.py::test_up_waits_for_long_lease_after_crash` |
-| O12 | [`cluster up` left added replicas running, and `start-node` reported another cluster](bugs/bug-O12-cluster-processes.md) | fixed | `tests/cluster/test_local_cluster.py::test_signal_to_up_stops_added_replicas`, `test_copied_directory_has_no_processes` |
-| O120 | [A rolling restart kept or lost `fenceline_set_refill(false)`, depending on its timing](bugs/bug-O120-refill-setting-in-rolling-restart.md) | fixed | `tests/faults/test_pool_failover.py::test_paused_refill_survives_a_rolling_restart_until_all_candidates_are_down` |
-| O121 | [A paused refill outlived a cold start that a takeover followed at once](bugs/bug-O121-refill-pause-after-cold-start.md) | fixed | `tests/faults/test_pool_failover.py::test_paused_refill_ends_if_a_takeover_follows_a_cold_start` |
-| O122 | [A replica without a plan ended a paused refill in a rolling restart](bugs/bug-O122-refill-pause-and-replica-without-plan.md) | fixed | `tests/unit/residency/plan_publisher_test.cpp` (`IgnoresTheRefillSettingOfAReplicaWithoutAPlan`) |
-| O90 | [`cluster` saved relative paths of server options](bugs/bug-O90-cluster-relative-paths.md) | fixed | `tests/cluster/test_local_cluster.py::test_relative_path_works_in_another_directory` |
-| O91 | [A foreground `cluster up` survived `cluster down`](bugs/bug-O91-foreground-up-survives-down.md) | fixed | `tests/cluster/test_local_cluster.py::test_down_ends_up_which_spares_the_next_cluster` |
-| O92 | [The fix of O91 deleted a directory named `foreground`](bugs/bug-O92-cluster-deletes-foreground-directory.md) | fixed | `tests/cluster/test_local_cluster.py::test_down_and_up_keep_other_files` |
-| Q100 | [An ordered aggregate over a few thousand small groups fails with 53200](bugs/bug-Q100-ordered-aggregate-buffers.md) | fixed | `tests/cluster/test_ordered_aggregates.py::test_small_groups_fit_in_a_small_memory_budget` |
-| Q101 | [A condition with a function call did not reach the inputs of EXCEPT](bugs/bug-Q101-function-condition-above-except.md) | fixed | `tests/cluster/test_except_conditions.py::test_condition_with_function_call_reduces_memory_use` |
-| Q102 | [Grouping sets merged two keys, and ignored a primary key](bugs/bug-Q102-keys-of-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]` |
-| Q103 | [A leading guard ran too late on a WITH query with two readers](bugs/bug-Q103-guard-on-with-query.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_conditions]` |
-| Q105 | [An implicit cast of an ungrouped column does not match a key](bugs/bug-Q105-implicit-cast-of-ungrouped-column.md) | fixed | `tests/cluster/test_sql_differential.py::test_accepts_ungrouped_column_whose_implicit_cast_is_a_key` |
-| Q107 | [A whole row lost a field in a subtotal](bugs/bug-Q107-whole-row-in-subtotal.md) | fixed | `tests/cluster/test_refused_forms.py::test_refuses_a_whole_row_with_an_omitted_key` |
-| Q108 | [Two equal select items are refused as keys of grouping sets](bugs/bug-Q108-equal-items-as-keys.md) | fixed | `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql` |
-| Q120 | [A key with a varchar column did not match beside its cast](bugs/bug-Q120-varchar-column-in-group-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_key_with_varchar_column_matches_beside_its_text_cast` |
-| Q121 | [An IN list failed for a date beyond the range of timestamps](bugs/bug-Q121-distant-date-in-list.md) | fixed | `tests/cluster/test_sql_differential.py::test_in_list_compares_date_beyond_timestamp_range` |
-| Q122 | [A key with AND or OR failed inside another AND or OR](bugs/bug-Q122-compound-key-in-condition.md) | fixed | `tests/cluster/test_sql_differential.py::test_having_repeats_a_compound_group_key` |
-| Q123 | [A key with AND did not match if it contained another such key](bugs/bug-Q123-conjunction-key-inside-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_group_key_contains_a_conjunction_that_is_a_key` |
-| Q140 | [A row IN a subquery compared all pairs of rows](bugs/bug-Q140-row-in-subquery-is-quadratic.md) | fixed | `tests/cluster/test_row_membership.py::test_condition_does_not_compare_all_pairs_of_rows` |
-| Q21 | [RANGE with an offset over a subquery gives XX000](bugs/bug-Q21-range-frame-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
-| Q22 | [mode() of a constant fails](bugs/bug-Q22-mode-of-constant.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[aggregate_arguments]` |
-| Q23 | [Volatile conditions are merged or repeated](bugs/bug-Q23-volatile-join-conditions.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_conditions]` |
-| Q24 | [OFFSET with a subquery is refused](bugs/bug-Q24-computed-offset.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[subquery_limits]` |
-| Q25 | [A join of LATERAL items after a comma matches the wrong rows](bugs/bug-Q25-nested-lateral-joins.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[lateral_joins]` |
-| Q26 | [Two forms of correlated subqueries fail with an internal error](bugs/bug-Q26-internal-errors-of-subqueries.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_subqueries]` |
-| Q40 | [A lookup with concurrent index scans loses rows](bugs/bug-Q40-lookup-limit-loses-rows.md) | fixed | `tests/unit/catalog/lookup_usage_test.cpp::LookupUsageTest.StaysExceededWhenAnotherScanRaisesTheLimit` |
-| Q42 | [EXISTS on the lookup path ignores a set-returning function](bugs/bug-Q42-exists-with-set-returning-call.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_subqueries]` |
-| Q43 | [string_agg with DISTINCT ignores the separator on the lookup path](bugs/bug-Q43-distinct-separators.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
-| Q44 | [LIKE ANY or > ALL of an array fails if it reads an outer column](bugs/bug-Q44-array-comparison-of-outer-column.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_subqueries]` |
-| Q45 | [A report gets another session's cached result](bugs/bug-Q45-session-state-in-lambdas.md) | fixed | `tests/cluster/test_partial_aggregates.py::test_reports_equal_postgres_on_each_replica_and_when_repeated` |
-| Q47 | [One aggregate's ORDER BY reorders the input of another](bugs/bug-Q47-shared-aggregate-order.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[input_order]` |
-| Q48 | [Casts to name and oid, and the order of two errors](bugs/bug-Q48-name-and-oid-casts.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[function_edge_cases]` |
-| Q51 | [LIKE ANY fails in LATERAL VALUES and in a function in FROM](bugs/bug-Q51-array-comparison-in-from.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_subqueries]` |
-| Q52 | [A default repeats the continuation of its literal](bugs/bug-Q52-continued-default-literal.md) | fixed | `tests/cluster/test_prepared_literals.py::test_default_keeps_a_literal_that_continues_on_the_next_line` |
-| Q53 | [A character parameter in an IN list matches other rows](bugs/bug-Q53-character-in-lists.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
-| Q54 | [AT TIME ZONE '+03' changes its sign under TimeZone '-03:00'](bugs/bug-Q54-bare-offset-abbreviation.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[zone_abbreviations]` |
-| Q55 | [An offset after a date with slashes, two field orders, and DISTINCT ON](bugs/bug-Q55-date-offset-and-distinct-on.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_input]` |
-| Q60 | [min and max of a character parameter drop its padding](bugs/bug-Q60-character-padding-in-aggregates.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
-| Q61 | [A time after a date and a hyphen is read as a UTC offset](bugs/bug-Q61-hyphen-after-date.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_input]` |
-| Q62 | [LIKE ANY of an outer column fails in the FROM of an UPDATE](bugs/bug-Q62-array-comparison-in-update-from.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[correlated_subqueries]` |
-| Q63 | [A RANGE frame omits peers of a huge, infinite or NaN key](bugs/bug-Q63-range-frame-omits-peers.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[range_frames]` |
-| Q64 | [A condition on a subquery's column fails for rows that the subquery rejects](bugs/bug-Q64-outer-condition-runs-first.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[guarded_conditions]` |
-| Q65 | [date($1) and other forms give an untyped parameter the wrong type](bugs/bug-Q65-parameter-types-in-remaining-forms.md) | fixed | `tests/cluster/test_sql_differential.py::test_parameter_types_and_results_match_postgres` |
-| Q66 | [FOR UPDATE is refused before LIMIT, or beside a function or WITH query](bugs/bug-Q66-locking-clause-forms.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[merges]` |
-| Q67 | [UNION and nullif keep the padding of a character parameter](bugs/bug-Q67-character-padding-in-results.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[parameter_types]` |
-| Q68 | [A row IN subquery in a nested join condition can fail with XX000](bugs/bug-Q68-row-subquery-in-nested-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[join_projections]` |
-| Q69 | [A day of the year is read as a month](bugs/bug-Q69-day-of-year-read-as-month.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_input]` |
-| Q70 | [greatest of a real -0 is 0](bugs/bug-Q70-greatest-of-negative-real-zero.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[negative_zeros]` |
-| Q71 | [A LEFT JOIN evaluates volatile calls too often or too rarely](bugs/bug-Q71-volatile-input-of-left-join.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[volatile_subqueries]` |
-| Q72 | [An untyped IN item beside an outer column was truncated](bugs/bug-Q72-untyped-in-item-with-outer-column.md) | fixed | `tests/cluster/sql/correlated_subqueries.sql` |
-| Q80 | [A shortage of descriptors made time zones unknown until a restart](bugs/bug-Q80-time-zones-after-emfile.md) | fixed | `tests/faults/test_degraded_resources.py::test_time_zone_is_found_without_a_free_descriptor` |
-| Q90 | [An outer column as a key of grouping sets gives other rows than in PostgreSQL](bugs/bug-Q90-outer-column-as-grouping-set-key.md) | fixed | `tests/cluster/test_sql_differential.py::test_refuses_queries_that_duckdb_answers_wrongly_or_cannot_plan` |
-| Q92 | [Named arguments give a parameter its type in the order of their declaration](bugs/bug-Q92-named-argument-order.md) | fixed | `tests/cluster/test_sql_differential.py::test_parameter_types_and_results_match_postgres` |
-| Q93 | [Three forms that PostgreSQL rejects are answered](bugs/bug-Q93-forms-that-postgresql-rejects.md) | not a bug | `tests/cluster/test_accepted_forms.py::test_locking_clause_locks_the_table` |
-| Q94 | [Comparing a very late date with a timestamp fails with 22008](bugs/bug-Q94-date-beyond-timestamp-range.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[date_comparisons]` |
-| Q95 | [Unsupported joins fail with DuckDB's internal messages](bugs/bug-Q95-messages-of-unsupported-joins.md) | fixed | `tests/cluster/test_refused_forms.py::test_error_names_the_unsupported_join` |
-| Q97 | [A LATERAL subquery over unnest reads the wrong outer column](bugs/bug-Q97-outer-column-above-lateral-unnest.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[lateral_joins]` |
-| Q98 | [Equivalent forms of CASE count as one key of grouping sets](bugs/bug-Q98-case-forms-in-grouping-sets.md) | fixed | `tests/cluster/test_sql_differential.py::test_statements_match_postgres[grouping_sets]` |
-| R100 | [One damaged table made `reincarnate` ignore every later snapshot](bugs/bug-R100-damaged-table-excludes-later-snapshots.md) | fixed | `tests/faults/test_restores.py::test_later_snapshot_replaces_a_lost_slot_although_a_new_table_is_damaged` |
-| R101 | [A replica that started during a standby's stop awaited it in store outages](bugs/bug-R101-replica-starts-during-standby-stop.md) | fixed | `tests/faults/test_staleness.py::test_replica_that_starts_during_the_stop_of_a_standby_does_not_await_it` |
-| R102 | [`reincarnate` chose a damaged snapshot that lacked an intact table](bugs/bug-R102-snapshot-lacks-intact-table.md) | fixed | `tests/faults/test_restores.py::test_later_snapshot_does_not_cost_readable_rows` |
-| R103 | [`reincarnate` could choose a snapshot with more lost blocks](bugs/bug-R103-damage-compared-by-table.md) | fixed | `tests/faults/test_restores.py::test_later_snapshot_does_not_cost_readable_rows` |
-| R120 | [A `DROP TABLE` and an old lost block excluded every later snapshot](bugs/bug-R120-dropped-table-excludes-snapshot.md) | fixed | `tests/faults/test_restores.py::test_dropped_table_does_not_exclude_a_snapshot_without_new_damage` |
-| R121 | [`reincarnate` preferred a state without users to a damaged snapshot](bugs/bug-R121-log-without-users-excludes-snapshot.md) | fixed | `tests/faults/test_restores.py::test_damaged_snapshot_replaces_a_log_without_users` |
-| R122 | [With two gaps, `reincarnate` chose the worse snapshot](bugs/bug-R122-two-gaps.md) | fixed | `tests/faults/test_restores.py::test_snapshot_after_a_second_gap_is_compared_with_its_predecessor` |
-| R123 | [`reincarnate` offered only one of several states](bugs/bug-R123-excluded-snapshot-not-reported.md) | fixed | `tests/faults/test_restores.py::test_operator_can_select_the_state_before_or_after_a_gap` |
-| R124 | [A standby without `checkpoint` and `lease` named no remedy](bugs/bug-R124-no-advice-without-checkpoint-and-lease.md) | fixed | `tests/faults/test_restores.py::test_standby_without_checkpoint_and_lease_advises_reincarnation` |
-| R126 | [A damaged snapshot after a gap was not named](bugs/bug-R126-damaged-later-snapshot-not-named.md) | fixed | `tests/faults/test_restores.py::test_damaged_snapshot_after_a_gap_is_named` |
-| R127 | [No recovery without `checkpoint` and the snapshot of a reincarnation](bugs/bug-R127-lost-checkpoint-and-first-snapshot.md) | fixed | `tests/faults/test_restores.py::test_previous_incarnation_replaces_a_lost_checkpoint_and_snapshot` |
-| R128 | [An outdated `--accept-loss-at-lsn` selects an earlier state](bugs/bug-R128-outdated-acceptance-selects-an-alternative.md) | fixed | `tests/faults/test_restores.py::test_operator_can_select_the_state_before_or_after_a_gap` |
-| R20 | [A late lease renewal stopped a standby](bugs/bug-R20-late-lease-renewal.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::standby_stops_only_if_a_lease_that_moved_back_expires` |
-| R21 | [A paused primary acknowledged a slot beyond the end of a restored log](bugs/bug-R21-late-slot-after-restore.md) | fixed | `tests/faults/test_restores.py::test_commit_that_lands_beyond_the_end_of_a_restored_log_is_not_acknowledged` |
-| R22 | [A late lease renewal stopped its holder at the second read](bugs/bug-R22-late-renewal-read-twice.md) | fixed | `tests/unit/replication/protocol_node_test.cpp`, `holder_continues_after_reading_its_late_renewal_twice` |
-| R40 | [An index rebuild orphaned a dropped index](bugs/bug-R40-rebuild-leaks-dropped-index.md) | fixed | `tests/cluster/test_index_rebuild.py::test_rebuild_leaves_no_orphan_of_a_dropped_index` |
-| R41 | [A table that `--accept-loss-at-lsn` gave up could never be dropped](bugs/bug-R41-undroppable-lost-table.md) | fixed | `tests/faults/test_restores.py::test_accepted_loss_drops_a_table_without_its_version_and_replaces_a_fence` |
-| R42 | [A live copy in the documented order was refused](bugs/bug-R42-order-of-live-copy.md) | fixed | `tests/faults/test_restores.py::test_copy_in_the_documented_order_is_accepted_although_checkpoints_pass` |
-| R43 | [An isolated zone forgot the standby, and served stale data without limit](bugs/bug-R43-forgotten-standby.md) | fixed | `tests/faults/test_staleness.py::test_store_outage_stops_reads_unless_an_absent_standby_has_stopped` |
-| R44 | [A restore over the existing keys had no effect](bugs/bug-R44-restore-over-existing-keys.md) | fixed | `tests/cluster/test_reincarnation.py::test_restored_backup_serves_its_own_rows` |
-| R51 | [Within the listing delay, `reincarnate` advised giving up every commit](bugs/bug-R51-snapshot-within-listing-delay.md) | fixed | `tests/faults/test_restores.py::test_snapshot_that_listings_do_not_show_yet_replaces_the_checkpoint` |
-| R52 | [A missing `lease` hid a gap in the log](bugs/bug-R52-missing-lease-hides-gap.md) | fixed | `tests/faults/test_restores.py::test_missing_lease_does_not_hide_a_gap` |
-| R54 | [A server on a refreshed copy followed the primary of the original](bugs/bug-R54-refreshed-copy.md) | fixed | `tests/faults/test_log_reads.py::test_replica_on_a_refreshed_copy_does_not_follow_the_original` |
-| R55 | [`reincarnate` could not recover from a lost snapshot](bugs/bug-R55-lost-snapshot.md) | fixed | `tests/faults/test_restores.py::test_slots_replace_a_lost_snapshot` |
-| R56 | [`reincarnate` took the listing of a deleted block as the block](bugs/bug-R56-stale-listing-hides-block.md) | fixed | `tests/faults/test_restores.py::test_deleted_block_that_listings_still_show_is_refused` |
-| R57 | [Without `lease`, `reincarnate` neither detected nor fenced a primary](bugs/bug-R57-primary-without-lease.md) | fixed | `tests/faults/test_restores.py::test_reincarnation_without_a_lease_fences_a_running_primary` |
-| R58 | [A `latest` read could include a slot that a restore had just discarded](bugs/bug-R58-discarded-slot-during-read.md) | fixed | `tests/unit/log/log_reader_test.cpp::excludes_discarded_slot_that_is_streamed_during_read` |
-| R60 | [`--accept-loss-at-lsn` accepted more loss than the refusal named](bugs/bug-R60-accepted-loss-grows.md) | fixed | `tests/faults/test_restores.py::test_accepted_loss_covers_no_object_that_is_lost_later` |
-| R61 | [A live copy of release 1 lacked old commits](bugs/bug-R61-live-copy-of-release-1.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp` |
-| R62 | [A restore in place left the newest slots](bugs/bug-R62-restore-within-listing-delay.md) | fixed | `tests/faults/test_restores.py::test_documented_restore_in_place_deletes_the_newest_slots` |
-| R63 | [A damaged slot was not named, and a damaged block was accepted](bugs/bug-R63-damaged-objects-not-named.md) | fixed | `tests/faults/test_restores.py::test_object_with_a_flipped_bit_is_refused_by_name` |
-| R64 | [The lost snapshot of a reincarnation had no recovery](bugs/bug-R64-lost-snapshot-of-reincarnation.md) | fixed | `tests/faults/test_restores.py::test_previous_incarnation_replaces_the_lost_snapshot_of_a_reincarnation` |
-| R70 | [A replica and `verify` accepted an overwritten fence](bugs/bug-R70-overwritten-fence.md) | fixed | `tests/faults/test_log_reads.py::test_replica_and_verify_detect_an_overwritten_fence` |
-| R71 | [An idle primary ignored a `checkpoint` that was deleted or had moved back](bugs/bug-R71-idle-primary-ignores-deleted-checkpoint.md) | fixed | `tests/faults/test_log_reads.py::test_idle_primary_stops_if_the_checkpoint_is_deleted` |
-| R72 | [A former primary accepted a slot that it wrote in place of a discarded fence](bugs/bug-R72-slot-in-place-of-discarded-fence.md) | fixed | `tests/unit/log/log_reader_test.cpp::stops_if_own_slot_is_absent_from_history_of_successor` |
-| R73 | [An idle primary did not replace a lost or damaged snapshot](bugs/bug-R73-lost-snapshot-is-not-replaced.md) | fixed | `tests/faults/test_log_reads.py::test_idle_primary_replaces_its_snapshot` |
-| R80 | [A retry confirmed a commit that `lease` did not record yet](bugs/bug-R80-retry-confirms-unrecorded-commit.md) | fixed | `tests/faults/test_commit_confirmation.py::test_retry_waits_until_the_lease_records_the_first_attempt` |
-| R81 | [A lock that outlasted ROLLBACK TO did not order its holders](bugs/bug-R81-kept-lock-after-rollback.md) | fixed | `tests/cluster/test_lock_handover.py::test_lock_that_outlasts_a_rollback_orders_reads_of_other_tables` |
-| R82 | [Staleness was unbounded after a takeover through an alias of the bucket](bugs/bug-R82-unknown-holder-with-alias.md) | fixed | `tests/unit/replication/protocol_node_test.cpp::knows_holder_with_another_store_path_once_its_lease_changes` |
-| R83 | [Import loaded rounded identifiers whose exponent had no plus sign](bugs/bug-R83-rounded-identifier-without-plus-sign.md) | fixed | `tests/cluster/transfer/test_import_values.py::test_refuses_a_rounded_identifier` |
-| R84 | [Import loaded all totals if the first group had one row](bugs/bug-R84-subtotal-of-first-row.md) | fixed | `tests/cluster/transfer/test_import_row_structure.py::test_refuses_the_subtotal_of_one_row_that_repeats_a_text` |
-| R90 | [Servers forgot a primary that had restarted, and their staleness had no bound](bugs/bug-R90-restarted-predecessor-is-forgotten.md) | fixed | `tests/faults/test_staleness.py::test_store_outage_stops_reads_if_a_stopped_primary_has_restarted` |
-| R91 | [A candidate that joined a primary without the store stayed unknown](bugs/bug-R91-unknown-follower.md) | fixed | `tests/faults/test_staleness.py::test_candidate_that_reaches_a_primary_without_the_store_is_awaited` |
-| R92 | [An incomplete copy of a stopped database of release 1 was accepted](bugs/bug-R92-incomplete-copy-of-stopped-release-1.md) | fixed | `tests/unit/maintenance/stored_log_test.cpp::refuses_copy_of_crashed_release_1` |
-| R93 | [Staleness was unbounded after a takeover by a standby with an alias of the bucket](bugs/bug-R93-unknown-standby-with-alias.md) | fixed | `tests/faults/test_staleness.py::test_standby_with_an_alias_of_the_bucket_is_awaited` |
-| R94 | [A slow read of the log did not end after it had loaded a snapshot](bugs/bug-R94-probe-distance-after-snapshot.md) | fixed | `tests/faults/test_restores.py::test_probe_distance_excludes_the_slots_that_a_snapshot_skips` |
-| R95 | [`reincarnate` gave up commits that a newer snapshot contained](bugs/bug-R95-ignored-newer-snapshot.md) | fixed | `tests/faults/test_restores.py::test_later_snapshot_replaces_a_lost_slot_only_if_intact` |
-| R96 | [A standby that stopped during or just after its start was awaited in every store outage](bugs/bug-R96-unannounced-early-stop.md) | fixed | `tests/faults/test_staleness.py::test_standby_that_stops_during_its_start_is_not_awaited` |
-| S03 | [During an upgrade, each index lookup scanned its table](bugs/bug-S03-index-lookups-during-upgrade.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_cold_lookup_reads_one_row_group` |
-| S05 | [The migration repeated one step for ever](bugs/bug-S05-migration-loop.md) | fixed | `tests/cluster/test_format_1_indexes.py::test_migration_continues_after_a_partition_shrinks` |
-| T100 | [After a migration, a named INSERT ... RETURNING * failed permanently](bugs/bug-T100-outdated-returning-fails-permanently.md) | fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan` |
-| T101 | [A staging table, search_path or ROLLBACK TO ends the check of parameter types](bugs/bug-T101-type-check-ends-early.md) | fixed | `tests/cluster/test_lock_handover.py::test_parameter_types_are_checked_until_the_end_of_the_transaction` |
-| T103 | [Another query ends the check of a binary COPY's types](bugs/bug-T103-binary-copy-after-another-query.md) | fixed | `tests/cluster/test_lock_handover.py::test_binary_copy_checks_its_types_after_a_query_of_another_table` |
-| T104 | [A transaction's own TRUNCATE hid a concurrent change of a column](bugs/bug-T104-own-ddl-hides-type-change.md) | fixed | `tests/cluster/test_lock_handover.py::test_ddl_that_keeps_the_columns_does_not_end_the_check_of_types` |
-| T120 | [A later query of the table hid a type change from a binary COPY](bugs/bug-T120-later-query-hides-type-change.md) | fixed | `tests/cluster/test_lock_handover.py::test_own_statements_do_not_hide_a_replaced_column_from_a_binary_copy` |
-| T121 | [A transaction's own change of a column hid a concurrent change of another](bugs/bug-T121-own-column-change-hides-concurrent-one.md) | fixed | `tests/cluster/test_lock_handover.py::test_own_change_of_another_column_does_not_end_the_check_of_types` |
-| T130 | [asyncpg without a statement cache stored and read wrong values during a migration](bugs/bug-T130-second-parse-changes-types.md) | fixed | `tests/cluster/test_lock_handover.py::test_second_parse_does_not_change_the_described_types` |
-| T20 | [The documented retries could apply a change twice](bugs/bug-T20-unsafe-retry-advice.md) | fixed | `tests/cluster/test_getting_started.py::test_hourly_job_takes_effect_once_if_repeated_during_and_after_its_commit` |
-| T21 | [EXPLAIN ANALYZE of FOR UPDATE took no lock](bugs/bug-T21-explain-analyze-lock.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_lock_holder_sees_the_commit_of_the_previous_one` |
-| T22 | [DECLARE failed in a message of several statements](bugs/bug-T22-declare-in-implicit-block.md) | fixed | `tests/cluster/test_session_protocol.py::test_message_of_several_statements_can_declare_a_cursor` |
-| T23 | [A login could complete after NOLOGIN or a new password](bugs/bug-T23-login-during-change.md) | fixed | `tests/cluster/test_privilege_changes.py::test_login_fails_if_its_user_changes_during_the_exchange` |
-| T24 | [The query after a commit was refused without autocommit](bugs/bug-T24-commit-position-without-autocommit.md) | fixed | `tests/faults/test_open_transactions.py::test_stopping_server_answers_what_follows_a_commit`, `test_primary_without_the_store_sends_writers_elsewhere` |
-| T25 | [The documented retry left no commit position](bugs/bug-T25-position-after-duplicate-key.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_lsn_covers_the_row_of_a_duplicate_key` |
-| T60 | [DISCARD ALL ran in a message of several statements](bugs/bug-T60-discard-all-in-implicit-block.md) | fixed | `tests/cluster/test_session_protocol.py::test_message_of_several_statements_cannot_discard_all` |
-| T61 | [Other spellings of the query for the commit position were refused](bugs/bug-T61-commit-position-spellings.md) | fixed | `tests/faults/test_open_transactions.py::test_stopping_server_answers_what_follows_a_commit`, `test_primary_without_the_store_sends_writers_elsewhere` |
-| T62 | [A write that waited for DDL kept the parameter type of the old definition](bugs/bug-T62-parameter-type-after-ddl.md) | fixed | `tests/cluster/test_lock_handover.py::test_write_does_not_keep_a_parameter_type_of_a_replaced_column` |
-| T63 | [The query after a commit got 25006 if the driver sent BEGIN READ WRITE](bugs/bug-T63-begin-read-write-after-commit.md) | fixed | `tests/faults/test_open_transactions.py::test_former_primary_reports_a_commit_in_a_read_write_transaction` |
-| T64 | [EXECUTE applied explicit casts to its arguments](bugs/bug-T64-execute-explicit-cast.md) | fixed | `tests/cluster/test_session_protocol.py::test_execute_allows_only_assignment_casts` |
-| T66 | [EXECUTE refused implicit casts to regclass and regtype](bugs/bug-T66-execute-oid-alias-arguments.md) | fixed | `tests/cluster/test_session_protocol.py::test_execute_casts_arguments_to_oid_alias_types` |
-| T90 | [A commit or a system view missed the previous holder of a lock](bugs/bug-T90-commit-overtakes-previous-lock-holder.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_follows_the_previous_writer_of_a_rolled_back_table` |
-| T91 | [A retry with IF NOT EXISTS confirmed a commit that `lease` did not record yet](bugs/bug-T91-conditional-ddl-retry-precedes-lease.md) | fixed | `tests/faults/test_commit_confirmation.py::test_retry_without_a_lock_waits_until_the_lease_records_the_first_attempt` |
-| T92 | [A binary COPY behind a migration decoded its values as another type](bugs/bug-T92-binary-copy-after-type-change.md) | fixed | `tests/cluster/test_lock_handover.py::test_binary_copy_refuses_the_type_of_a_replaced_column` |
-| T93 | [A statement prepared during a migration stored a truncated value](bugs/bug-T93-named-statement-keeps-outdated-type.md) | fixed | `tests/cluster/test_lock_handover.py::test_named_statement_never_runs_with_a_parameter_type_of_a_replaced_column` |
-| T94 | [A stopping server refused JDBC's savepoint before the query after a commit](bugs/bug-T94-savepoint-before-commit-lsn-in-shutdown.md) | fixed | `tests/faults/test_open_transactions.py::test_stopping_server_answers_what_follows_a_commit` |
-| T95 | [Another write of the transaction ended the check of inferred parameter types](bugs/bug-T95-other-write-ends-type-check.md) | fixed | `tests/cluster/test_lock_handover.py::test_parameter_types_are_checked_until_the_end_of_the_transaction` |
-| T96 | [After a migration, a named statement of some drivers failed permanently](bugs/bug-T96-outdated-statement-fails-permanently.md) | fixed | `tests/cluster/test_lock_handover.py::test_newly_named_statement_does_not_keep_the_types_of_a_cached_plan` |
-| T97 | [A binary COPY compared its types with a table of another schema](bugs/bug-T97-binary-copy-compares-another-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_binary_copy_ignores_a_table_of_an_earlier_search_path` |
-| T98 | [A commit overtook the previous lock holder after an invalid Bind](bugs/bug-T98-failed-bind-drops-lock-order.md) | fixed | `tests/cluster/test_lock_handover.py::test_commit_follows_the_previous_writer_of_a_rolled_back_table` |
-| U60 | [A slow load of older users made logins depend on the store](bugs/bug-U60-older-users-replace-newer.md) | fixed | `tests/faults/test_logins.py::test_slow_load_of_older_users_does_not_replace_newer_ones` |
-| U61 | [A former superuser could drain replicas and stop the refill](bugs/bug-U61-former-superuser-administers-pool.md) | fixed | `tests/cluster/test_privilege_changes.py::test_former_superuser_cannot_execute_a_prepared_pool_function` |
-| U90 | [A waiting write ran after its user was dropped](bugs/bug-U90-write-after-removal-of-its-user.md) | fixed | `tests/cluster/test_lock_handover.py::test_next_writer_sees_a_change_of_its_user` |
-| W20 | [The idle timeout ended a reader between two fetches](bugs/bug-W20-idle-timeout-ends-reader.md) | fixed | `tests/cluster/test_session_protocol.py::test_idle_timeout_spares_a_reader_before_its_sync` |
-| W21 | [`lock_timeout` missed two waits for the previous commit](bugs/bug-W21-lock-timeout-behind-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_lock_timeout_limits_a_commit_behind_the_previous_one`, `test_read_uses_the_current_lock_timeout` |
-| W22 | [`lock_timeout` made concurrent inserts fail](bugs/bug-W22-lock-timeout-ends-group-commit.md) | fixed | `tests/cluster/test_lock_handover.py::test_writers_with_a_lock_timeout_propose_behind_the_previous_commit` |
-| W23 | [A commit waited for a table whose change it had rolled back](bugs/bug-W23-commit-waits-for-rolled-back-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer` |
-| W60 | [After ROLLBACK TO, statements still waited for the rolled-back table](bugs/bug-W60-wait-for-rolled-back-table.md) | fixed | `tests/cluster/test_lock_handover.py::test_only_reads_of_a_rolled_back_table_wait_for_its_previous_writer` |
-| W90 | [DDL made writes without effect on other tables fail with 55P03](bugs/bug-W90-write-without-effect-waits-for-ddl.md) | fixed | `tests/faults/test_commit_confirmation.py::test_write_without_effect_does_not_wait_for_ddl_of_another_table` |
-| W91 | [A stopping primary closed the connection of a commit that had waited for a lock](bugs/bug-W91-stop-closes-commit-behind-lock.md) | fixed | `tests/faults/test_commit_confirmation.py::test_stopping_primary_answers_a_commit_that_waited_for_a_lock` |
-| X120 | [A test of the index counted hedged requests](bugs/bug-X120-hedged-reads-in-a-request-count.md) | fixed | `tests/cluster/test_partition_index.py::test_cold_lookup_takes_one_page_and_one_row_group` |
-| X121 | [A test listed the resident data of a replica that had none yet](bugs/bug-X121-resident-directory-not-awaited.md) | fixed | `tests/cluster/test_large_scans.py::test_report_reads_resident_ranges_and_the_second_copies_of_a_dead_owner` |
-| X90 | [Fixes weakened five checks](bugs/bug-X90-checks-weakened-by-fixes.md) | fixed | `tests/unit/simulator/paused_writer_test.cpp::ResumesAfterTruncation` |
+| ID | Bug |
+|---|---|
+| [Q93](bugs/bug-Q93-forms-that-postgresql-rejects.md) | Three forms that PostgreSQL rejects are answered |
+| [Z201](bugs/bug-Z201-large-drop-exceeds-budget.md) | Dropping thousands of large definitions at once fails with 53200 |

@@ -15,7 +15,7 @@ Model-run tests saw each of these once, or inferred it from the code. Each was t
 | Memory and limits | F901, F908, F909, F914, K501, K502 |
 
 The two conditionals whose unselected branch GCC 14.3 could have evaluated unsafely are rewritten.
-G103, G201, H202 and K309 repeated, and are still open.
+G103, G201, H202 and K309 repeated too; [the list of bugs](bugs.md) has their state.
 
 ## Did not repeat, or equal PostgreSQL
 
@@ -70,3 +70,18 @@ G103, G201, H202 and K309 repeated, and are still open.
 - A clone gets an exhausted sequence after a later `setval` to the limit. A restore does not skip the values from an uncommitted `RESTART` of its own transaction.
 - `nextval` beside `unnest`, and `(SELECT lastval())` in a multi-row `VALUES` with a serial column, differ from PostgreSQL.
 - A term such as `6 / s.x > (SELECT 1)` in the condition of a `MERGE` can fail for an unmatched row. A correlated subquery `IN` 300 computed items fails with 53200.
+
+## Suspected, and not examined
+
+These come from the tests of release 4's last fixes.
+
+- Purges: a compaction may lose a source table. So may an `UPDATE` that moves received rows to another partition, without a history. A store error in an exchange may let a purge end an unrelated history. A purge may miss the receivers of an included parent.
+- Backups: `--follow` may miss a source that was replaced at equal length. A run may never end while its log writes fail. A backup without `lease` cannot be continued.
+- Import: one that outlasts the retention may not resume. One into a parent skips the files of a dropped, detached or exchanged partition. The check of each batch selects commits by time, so it may miss one that was dated before the import's start and became visible after it.
+- Clients: ActiveRecord 6.1 cannot connect (`regprocedure`). Parts of Sequelize, Sequel and DBD::Pg fail. Behind PgBouncer, JDBC keeps 0A000 and pgx 4 gets 26000 after a type change.
+- SQL: two calls of `nextval` in `VALUES`, `MERGE` or an upsert can number the rows in another order. A guarded subquery beside a sorted `currval` can fail. A detached partition loses its constraint mode. `LIKE` of a restored partition keeps its bounds.
+- Memory: reads got 53200 beside many lock waiters at 64 MiB. The counters of dropped sequences are never freed.
+
+## Lost
+
+V261, V262, V321 to V324 and V351 were found on a branch that no longer exists. Nothing is known of them, except that V321 was a remainder of V231, and may be F805.

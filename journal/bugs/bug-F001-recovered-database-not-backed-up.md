@@ -1,5 +1,8 @@
 # F001: A recovered database could not be verified or backed up for up to 7 days
 
+- State: fixed
+- Test: `tests/faults/test_accepted_losses.py::test_recovered_database_is_verified_and_backed_up_at_once`
+
 Found by a model-run test. After a damaged partition was truncated or its table dropped, `verify` and a first `backup` failed until that version
 expired.
 

@@ -1,6 +1,6 @@
 # F002: One of 40 replicas vanished, and its log was lost
 
-- State: the loss of evidence is fixed; the exit did not repeat
+- State: fixed
 - Test: `tests/cluster/test_cluster_supervisor.py::test_reports_any_other_exit`
 
 **Found by** a model-run benchmark ([month-end-full-size.md](../month-end-full-size.md)).
@@ -23,3 +23,5 @@ already checked the statuses, and now copy the logs out of the temporary directo
 No sanitizer wrote a report. These runs have under 1% of the data and 3% of the base rate of the original one, so they do not exclude a defect that needs its size, or a kill for lack of memory.
 
 **Cost.** `scripts/demo` needs Python.
+
+**Limit.** Only the loss of the evidence is fixed. The exit did not repeat.

@@ -1,5 +1,8 @@
 # F008: The manual contradicted itself in 29 places
 
+- State: fixed
+- Test: None: only the documents changed
+
 Found by a model-run review that compared the pages with each other.
 
 **Cause.** A feature's page described an exception, and the page with the general rule was not rewritten.

@@ -1,5 +1,8 @@
 # F014: Some tests failed only now and then
 
+- State: fixed
+- Test: None: the failures showed only in repeated runs of the whole suite
+
 Found by CI, which refused two commits for one test each. One failure under ThreadSanitizer beside lint was never explained ([ci-stages.md](../ci-stages.md)).
 
 **Causes.** One was the race of [F015](bug-F015-commit-fault-hits-intent.md). The search below found another: ThreadSanitizer symbolizes a report before it

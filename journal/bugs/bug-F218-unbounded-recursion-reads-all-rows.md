@@ -1,7 +1,9 @@
-# F218: A correlated EXISTS or a shared join does not end an unbounded recursion
+# F218: A correlated `EXISTS` or a shared join over an unbounded recursion runs until its timeout
 
 - State: partly fixed
-- Test: `tests/cluster/test_refused_forms.py::test_any_and_all_end_a_recursion_at_the_deciding_row`
+- Test: `tests/cluster/test_refused_forms.py::test_any_and_all_end_a_recursion_at_the_deciding_row`; `tests/faults/test_open_bugs.py::test_unbounded_recursion_ends_with_its_answer` (expected failure)
+- Priority: 3
+- Workaround: Give the recursion a bound.
 
 **Found by** a model-run test.
 

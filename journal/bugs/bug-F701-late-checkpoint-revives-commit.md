@@ -1,5 +1,8 @@
 # F701: Late writes of `checkpoint` and of a slot revived a failed commit
 
+- State: fixed
+- Test: `tests/faults/test_late_checkpoint.py::test_outcomes_stay_true_after_a_late_slot_and_a_late_checkpoint`
+
 Found by a model-run test. An INSERT got 40001. The store then applied the old primary's writes of `checkpoint` and of that slot, and the restarted
 servers had the row.
 

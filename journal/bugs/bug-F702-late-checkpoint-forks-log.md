@@ -1,5 +1,8 @@
 # F702: Late writes of `checkpoint` and of a slot forked the log before acknowledged commits
 
+- State: fixed
+- Test: `tests/faults/test_late_checkpoint.py::test_outcomes_stay_true_after_a_late_slot_and_a_late_checkpoint`
+
 Found by a model-run test. The successor had acknowledged five commits. After both late writes it exited, and no candidate could start.
 
 **Cause.** That of [F701](bug-F701-late-checkpoint-revives-commit.md): the late pointer preceded the replaced fence, and hid the successor's snapshot.

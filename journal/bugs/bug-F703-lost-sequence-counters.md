@@ -1,5 +1,8 @@
 # F703: A lost block of the sequence counters left no recovery point
 
+- State: fixed
+- Test: `tests/faults/test_accepted_losses.py::test_sequences_refuse_values_after_the_loss_of_their_counters`
+
 Found by a model-run test. `reincarnate` said that the block held the users, and no option promoted the backup.
 
 **Cause.** Every table of the schema `fenceline` counted as the table of the users.

@@ -1,5 +1,8 @@
 # F704: A replaced fence made `verify` fail for good
 
+- State: fixed
+- Test: `tests/faults/test_late_checkpoint.py::test_database_with_a_replaced_fence_is_verified_copied_and_promoted`
+
 Found by a model-run test. After one late slot write, `verify` always exited with 1, and every later backup needed `--accept-loss-at-lsn`.
 
 **Cause.** `verify` required a TAKEOVER in each fence's key, and the backup omitted a replaced one.

@@ -1,5 +1,8 @@
 # F706: One late write of `checkpoint` stopped a healthy primary
 
+- State: fixed
+- Test: `tests/faults/test_late_checkpoint.py::test_primary_replaces_its_own_late_checkpoint`
+
 Found by a model-run test. It exited with status 3, and said that the bucket was restored.
 
 **Cause.** `Checkpointer::read_pointer` took every older pointer for a restore.

@@ -1,5 +1,8 @@
 # F708: A lost merged index segment outlasted TRUNCATE, and failed every purge
 
+- State: fixed
+- Test: `tests/faults/test_accepted_losses.py::test_lost_merged_segment_is_replaced`
+
 Found by a model-run test. Lookups of new rows, `verify`, `backup` and the purge of unrelated tables kept failing.
 
 **Cause.** The merge job had to read a merged segment to release it, and a purge read those of every table.

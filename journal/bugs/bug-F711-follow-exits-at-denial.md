@@ -1,5 +1,8 @@
 # F711: `backup --follow` exited at one 403 in its first pass
 
+- State: fixed
+- Test: `tests/faults/test_backup_damage.py::test_following_backup_retries_a_denial_in_its_first_pass`
+
 Found by a model-run test. The same fault in a later pass was retried.
 
 **Cause.** A denial before the first complete pass counted as a wrong configuration.

@@ -1,5 +1,8 @@
 # F714: `pg_last_xact_replay_timestamp()` was always NULL
 
+- State: fixed
+- Test: `tests/cluster/test_backup_replica.py::test_replay_timestamp_is_that_of_the_last_commit`
+
 Found by a model-run test. PostgreSQL's usual lag query gave NULL on a replica that was cut off.
 
 **Cause.** The function was a constant.

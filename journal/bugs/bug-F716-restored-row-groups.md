@@ -1,5 +1,8 @@
 # F716: A replica never loaded the row groups that a restore brought back
 
+- State: fixed
+- Test: `tests/cluster/test_restored_residency.py::test_piece_with_gaps_is_loaded_again_after_a_restore`
+
 Found by a model-run test. A replica had loaded a table after small updates. After `RESTORE TABLE`, each first lookup of a restored row group read the
 store, while `cached_fraction` was 1.
 

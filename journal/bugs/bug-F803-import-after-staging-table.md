@@ -1,4 +1,7 @@
-# F803: An import doubled the rows that had come through a staging table
+# F803, V231: An import doubled the rows that had come through a staging table
+
+- State: fixed
+- Test: `tests/cluster/transfer/test_import_ledger.py::test_refuses_files_whose_rows_came_through_a_staging_table`
 
 Found by a model-run test. It is V231. Rows arrived through `EXCHANGE PARTITION`, `INSERT ... SELECT` or `import --partition`, and the import of the whole directory loaded their files again.
 
@@ -14,5 +17,3 @@ misses a correction with as many rows, and the counts would need `UPDATE` on the
 **Limit.** An entry that was deleted, or that is in a ledger which the user may not read, proves nothing.
 
 **Cost.** Two more catalog queries for an import, and one query of the history for each batch. Without a proof (no history, no SELECT on the table, other writers), a file of another table needs a declaration. `--partition s3://` needs SELECT and INSERT on the ledger.
-
-**Test.** `tests/cluster/transfer/test_import_ledger.py::test_refuses_files_whose_rows_came_through_a_staging_table`

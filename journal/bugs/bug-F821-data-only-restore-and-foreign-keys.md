@@ -1,5 +1,8 @@
 # F821: The documented restore of large tables failed on a foreign key
 
+- State: fixed
+- Test: `tests/cluster/test_dump_fidelity.py::test_documented_restore_of_large_tables_keeps_foreign_keys`
+
 Found by a model-run test. `--schema-only` and then `--data-only` gave 23503 if a referencing table sorted before its parent.
 
 **Cause.** pg_restore loads the tables of a full dump in the order of their names.
@@ -9,5 +12,3 @@ Found by a model-run test. `--schema-only` and then `--data-only` gave 23503 if 
 **Rejected.** `--disable-triggers` would leave valid foreign keys over unchecked rows.
 
 **Cost.** None.
-
-**Test.** `tests/cluster/test_dump_fidelity.py::test_documented_restore_of_large_tables_keeps_foreign_keys`

@@ -1,5 +1,8 @@
 # F823: `--jobs` was ignored for a table of `ADD PARTITION`
 
+- State: fixed
+- Test: `tests/cluster/transfer/test_import_ledger.py::test_loads_the_batches_of_added_partitions_in_parallel`
+
 Found by a model-run test. Its batches loaded one at a time.
 
 **Cause.** Import tested `relkind = 'p'`, but `pg_class` shows such a table as `r`.
@@ -7,5 +10,3 @@ Found by a model-run test. Its batches loaded one at a time.
 **Fix.** It reads the number of partitions from `fenceline.tables`.
 
 **Cost.** None.
-
-**Test.** `tests/cluster/transfer/test_import_ledger.py::test_loads_the_batches_of_added_partitions_in_parallel`

@@ -1,5 +1,8 @@
 # F901: An operator on constructed JSON of over 500 levels never ended
 
+- State: fixed
+- Test: `tests/cluster/test_definition_limits.py::test_json_constructor_checks_the_depth`
+
 Found by a model-run test. `->` on a result of `json_build_array` with 502 levels allocated until the server was killed.
 
 **Cause.** The constructors of `json` checked no depth, and `split_json` took the parser's stop at the limit for the end of a value.

@@ -1,5 +1,8 @@
 # F902: A table with deeply nested domains was unreadable on other servers
 
+- State: fixed
+- Test: `tests/cluster/test_definition_limits.py::test_deepest_domain_is_readable_on_a_replica`
+
 Found by a model-run test. With 49 levels, replicas and a restarted primary could not decode acknowledged versions, and the catalogs failed for every
 user.
 

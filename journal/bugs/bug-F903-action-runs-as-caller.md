@@ -1,5 +1,8 @@
 # F903: A referential action ran with the caller's privileges
 
+- State: fixed
+- Test: `tests/cluster/test_acting_role.py::test_default_of_an_action_lacks_the_privileges_of_the_caller`
+
 Found by a model-run test. A user with only `REFERENCES` could make a superuser's `DELETE` call `setval` or `pg_terminate_backend`, through a default
 or `CHECK` of its own table.
 

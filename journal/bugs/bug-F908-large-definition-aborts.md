@@ -1,5 +1,8 @@
 # F908: A table with many columns of a large domain aborted the primary
 
+- State: fixed
+- Test: `tests/cluster/test_definition_limits.py::test_definition_with_its_types_has_a_size_limit`
+
 Found by a model-run test. A statement of 6 KB needed over 2 GiB, and failed an assertion.
 
 **Cause.** A version stores a copy of the type for each column, and its size had no limit.
@@ -8,5 +11,3 @@ Found by a model-run test. A statement of 6 KB needed over 2 GiB, and failed an 
 change its rows, and shrink.
 
 **Cost.** The error comes at the commit.
-
-**Test.** `tests/cluster/test_definition_limits.py::test_definition_with_its_types_has_a_size_limit`

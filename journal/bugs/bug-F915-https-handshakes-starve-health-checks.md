@@ -1,7 +1,9 @@
-# F915: TLS handshakes on the HTTP listener starved /ready
+# F915: A flood of TLS handshakes from the address of a health checker fails some of its checks of `/ready`
 
 - State: partly fixed
 - Test: `tests/unit/server/handshake_queue_test.cpp::expected_failure_signs_most_checks_during_an_overload_from_their_source`
+- Priority: 3
+- Workaround: Check from another address, use an ECDSA key, or raise `--io-threads`.
 
 Found by a model-run test. Under more handshakes than one thread can sign, 83 to 92% of the checks exceeded 1 s.
 

@@ -1,7 +1,9 @@
-# G103: pg_try_advisory_lock under a limit locks too many keys
+# G103: `pg_try_advisory_lock` in a cursor, a correlated subquery or a shared `WITH` query locks more keys than in PostgreSQL
 
 - State: partly fixed
-- Test: `tests/cluster/test_sequence_calls.py::test_limit_ends_the_calls_of_advisory_lock_functions`
+- Test: `tests/cluster/test_sequence_calls.py::test_limit_ends_the_calls_of_advisory_lock_functions`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G103]` (expected failure)
+- Priority: 3
+- Workaround: Limit the rows in a subquery, and lock in the outer query.
 
 **Found by** a model-run test.
 

@@ -1,7 +1,9 @@
-# G201: nextval under an outer LIMIT skips values
+# G201: Under an outer `LIMIT`, `nextval` skips values in a correlated subquery, a shared `WITH` query, `VALUES` or `UNION ALL`
 
 - State: partly fixed
-- Test: `tests/cluster/test_sequence_calls.py::test_limit_ends_the_calls_of_nextval`
+- Test: `tests/cluster/test_sequence_calls.py::test_limit_ends_the_calls_of_nextval`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G201]` (expected failure)
+- Priority: 3
+- Workaround: Limit the rows in a subquery, and call `nextval` in the outer query.
 
 **Found by** a model-run test.
 

@@ -1,5 +1,8 @@
 # G601: The fence of a stalled candidate could replace an acknowledged slot
 
+- State: fixed
+- Test: `models/replacement.pml`
+
 Found by the Spin model that was written for F701. With three epochs, the model lost an acknowledged commit. Epoch 3 writes its fence, and a late
 COMMIT of epoch 1 replaces it. The stalled candidate of epoch 2 only then reads the log, and sends its fence for the next slot. Epoch 3 appends there
 after its checkpoint, and the late fence replaces that slot.

@@ -1,5 +1,8 @@
 # H101: CREATE TABLE AS took its columns and its rows from two versions
 
+- State: fixed
+- Test: `tests/cluster/test_nested_query_versions.py::test_table_from_a_query_notices_a_change_of_its_source`
+
 Found by a model-run test. After concurrent DDL on the source, the new table had one version's column names with the other's values, without an error.
 
 **Cause.** The statement plans its query once for the columns, and again in an `INSERT` at a later position.
@@ -8,5 +11,3 @@ Found by a model-run test. After concurrent DDL on the source, the new table had
 statement block their DDL, which no other read does.
 
 **Cost.** A retry after such a change.
-
-**Test.** `tests/cluster/test_nested_query_versions.py::test_table_from_a_query_notices_a_change_of_its_source`

@@ -1,4 +1,9 @@
-# H202: Behind a pooler, a type change makes a statement with binary parameters fail until the pooler reconnects
+# H202: Behind PgBouncer 1.21 or later, a binary parameter fails with 0A000 after a type change if values of both types can have the same size, as from `bigint` to `numeric`
+
+- State: partly fixed
+- Test: `tests/faults/test_open_bugs.py::test_statement_that_is_described_again_accepts_a_type_of_the_same_size`
+- Priority: 3
+- Workaround: Run `RECONNECT` in PgBouncer after the migration, and reconnect the clients.
 
 Found by a model-run test with PgBouncer 1.24.1 and asyncpg. After `integer` becomes `bigint`, every client of that server connection gets 0A000, also one
 that prepares and describes the statement again. No value is wrong.

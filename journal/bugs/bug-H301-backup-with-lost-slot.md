@@ -1,5 +1,8 @@
 # H301: A backup that lacked a slot passed `verify`, and its promotion discarded the later commits
 
+- State: fixed
+- Test: `tests/faults/test_backup_damage.py::test_each_lost_slot_is_reported`
+
 Found by a model-run test. Of 10 rows, the promoted database had 2, without any option or warning.
 
 **Cause.** A pass publishes with its first slot, so a lost slot looked like an unfinished pass. Nothing recorded the end of a backup's log.

@@ -1,5 +1,8 @@
 # H314: A backup that was restored in place replayed a later primary's remaining slots
 
+- State: fixed
+- Test: `tests/faults/test_backup_damage.py::test_slots_of_a_later_primary_are_not_replayed_on_a_restored_backup`
+
 Found by a model-run test. `reincarnate` exited with 0, and the table was dropped again.
 
 **Cause.** A backup did not record its last epoch, so `describe_later_epoch` skipped it.

@@ -1,5 +1,8 @@
 # H801: A backup of a backup with a lost slot lacked the later commits
 
+- State: fixed
+- Test: `tests/faults/test_backup_damage.py::test_copy_of_a_backup_with_a_lost_slot_is_refused`
+
 Found by a model-run test. A backup of a backup that had lost a log slot succeeded, and its promotion had 2 of 10 rows.
 
 **Cause.** `fetch_log` read a source that is a backup up to its first absent slot, and ignored its `ends/`. It is the remainder of H301.

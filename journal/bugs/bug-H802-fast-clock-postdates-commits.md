@@ -1,5 +1,8 @@
 # H802: One commit under a fast clock postdated the later ones
 
+- State: fixed
+- Test: `tests/faults/test_history_clocks.py::test_past_time_selects_the_rows_of_that_time`
+
 Found by a model-run test. After a commit under a clock that was ahead by up to an hour, later commits were dated in the future, so `AS OF` or
 `RESTORE` to a time omitted them.
 

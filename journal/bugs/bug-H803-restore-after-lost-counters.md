@@ -1,5 +1,8 @@
 # H803: RESTORE failed after the loss of the sequence counters
 
+- State: fixed
+- Test: `tests/faults/test_accepted_losses.py::test_tables_are_restored_after_the_loss_of_the_counters`
+
 Found by a model-run test. After a recovery point had lost the sequences' positions, `RESTORE` of a table with a sequence could fail with 55000 for good.
 
 **Cause.** A restore reads the position of each former counter, and `check_initial_position` refuses a lost one. `RESTART` gives the sequence another

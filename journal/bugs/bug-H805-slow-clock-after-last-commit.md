@@ -1,5 +1,8 @@
 # H805: A slow clock changed AS OF a time after the last commit
 
+- State: fixed
+- Test: `tests/faults/test_history_clocks.py::test_primary_with_a_wrong_clock_continues_the_time_of_its_predecessor`
+
 Found by a model-run test. A primary whose clock was behind dated its commits early, so `AS OF` or `RESTORE` to an earlier time could include them.
 
 **Cause.** A commit was dated after the last commit, not after the last time that the former primary had served. It is the remainder of H103.

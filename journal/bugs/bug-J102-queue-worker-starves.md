@@ -1,5 +1,8 @@
 # J102: Among equal workers of `LIMIT 1 FOR UPDATE`, some got no job
 
+- State: fixed
+- Test: `tests/cluster/test_statement_restarts.py::test_new_worker_does_not_overtake_a_statement_with_many_restarts`
+
 Found by a model-run test. With six workers and jobs of 50 ms, one or two reached a timeout of 10 s. The fix of
 [H401](bug-H401-endless-restarts-on-new-rows.md) caused it.
 

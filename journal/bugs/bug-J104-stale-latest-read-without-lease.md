@@ -1,5 +1,8 @@
 # J104: A `latest` read without `lease` took a truncated slot for the end of the log
 
+- State: fixed
+- Test: `tests/faults/test_late_checkpoint.py::test_latest_read_without_the_lease_takes_no_truncated_slot_for_the_end`
+
 Found by a model-run test. A replica had no stream and no reply from `lease`, the log was
 truncated past it, and a late write had moved `checkpoint` back to its position. A `latest` read lacked an acknowledged row.
 

@@ -1,5 +1,8 @@
 # J209: A restore silently dropped a partition's own default
 
+- State: fixed
+- Test: `tests/cluster/test_dumped_defaults.py::test_restore_keeps_the_default_of_one_partition`
+
 Found by a model-run test. It had to use an owned sequence. New rows of that partition then got NULL, or the parent's default.
 
 **Cause.** The fix of H703 let `ATTACH` discard a default with any owned sequence, because a dump can set the parent's only afterwards. Its notice is

@@ -1,4 +1,9 @@
-# J210: A dump does not restore if a partition is newer than its table's `NOT VALID` check
+# J210: PostgreSQL's dump fails if a default partition, or several hundred others, are newer than their table's `NOT VALID` check
+
+- State: partly fixed
+- Test: `tests/cluster/test_dumped_defaults.py::test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check`
+- Priority: 3
+- Workaround: Drop the check before the dump, and add it after the restore.
 
 Found by a model-run test. `ATTACH` fails with 0A000, and nothing is lost.
 
@@ -13,5 +18,3 @@ enforced too. Nothing new is stored.
 The constraint outlasts its partitions.
 
 **Open.** A newer default partition is still refused, because its bounds change ([Y604](bug-Y604-bounds-of-restored-check.md)).
-
-**Test.** `tests/cluster/test_dumped_defaults.py::test_restore_accepts_a_partition_that_is_newer_than_an_unvalidated_check`

@@ -1,5 +1,8 @@
 # J502: A wrong `Date` during a takeover overruled a correct clock
 
+- State: fixed
+- Test: `tests/unit/replication/commit_clock_test.cpp::a_store_that_jumps_at_the_takeover_does_not_overrule_a_standby`
+
 Found by a model-run test. No release has it: the fix of H802 caused it. `now()` was wrong for as long as the header, and 10 minutes of the history became
 ambiguous.
 

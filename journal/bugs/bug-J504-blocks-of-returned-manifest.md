@@ -1,5 +1,8 @@
 # J504: A backup lacked the blocks of a returned manifest
 
+- State: fixed
+- Test: `tests/faults/test_accepted_losses.py::test_blocks_of_a_returned_manifest_reach_the_backup_through_its_successor`
+
 Found by a model-run test of the fix of K101. The operator put a lost manifest back, and a commit replaced it before the next run. The backup succeeded
 without the old blocks of the new manifest.
 

@@ -1,5 +1,8 @@
 # J902: After the loss of the counters, RESTORE left a sequence below the restored rows
 
+- State: fixed
+- Test: `tests/faults/test_accepted_losses.py::test_restore_passes_on_the_loss_of_the_position_at_its_version`
+
 Found by a model-run test. If the position at the restored version was lost, the next `INSERT` repeated an ID. The fix of H803 had widened this from
 `setval` to `RESTART` and to a replaced default.
 

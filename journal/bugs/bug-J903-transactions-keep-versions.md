@@ -1,5 +1,8 @@
 # J903: Many open transactions kept evicted table versions outside the budget
 
+- State: fixed
+- Test: `tests/cluster/test_version_memory.py`
+
 Found by a model-run test. Fifty transactions, each with three tables of 8 MB of partition bounds, took 1.4 GiB where 1,104 MiB are documented.
 
 **Cause.** The fix of [J606](bug-J606-transaction-keeps-versions-outside-budget.md) exempted 32 MiB for each transaction, whether or not the cache still had those versions.

@@ -1,5 +1,8 @@
 # J952: Candidates that started together exceeded the request limit
 
+- State: fixed
+- Test: `tests/faults/test_store_behavior.py::test_candidates_that_start_together_stay_within_the_limit`
+
 Found by a model-run test. With a limit of 300 requests/s, three candidates got 267 throttled requests, and needed 31 s for a primary instead of 13.
 
 **Cause.** Without a primary, each checked the store at 3/4 of the limit ([S01](bug-S01-zone-loss-latency.md)), and learned of the others only through a 503.

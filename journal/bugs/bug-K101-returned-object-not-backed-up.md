@@ -1,5 +1,8 @@
 # K101: An object that returned to the source never reached the backup
 
+- State: fixed
+- Test: `tests/faults/test_accepted_losses.py::test_object_that_returns_to_the_source_reaches_the_backup`
+
 Found by a model's reading of the fix of F001, and reproduced by a model-run test. A recovery point gave up a block, the backup omitted it, and the
 operator put it back into the source. Every later run succeeded without it.
 

@@ -1,5 +1,8 @@
 # K102: A backup of a busy source with a damaged object never gave up
 
+- State: fixed
+- Test: `tests/faults/test_backup_damage.py::test_new_commits_do_not_prolong_a_run_that_meets_a_damaged_object`
+
 Found by a model's reading, and reproduced by a model-run test. Without `--follow`, the command ran for as long as the source had commits. By the same
 rule, it kept the source from deleting garbage, also that of a purge.
 

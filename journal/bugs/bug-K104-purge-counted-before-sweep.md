@@ -1,5 +1,8 @@
 # K104: A purge was counted before the sweep of a crashed primary's uploads
 
+- State: fixed
+- Test: `tests/faults/test_late_uploads.py::test_purge_is_counted_after_the_sweep_of_a_crashed_primary`
+
 Found by a model's reading, and reproduced by a model-run test. After a takeover, `fenceline_erased_purges` rose while an uncommitted block of the
 former primary still had the value.
 

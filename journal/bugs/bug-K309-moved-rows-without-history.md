@@ -1,7 +1,7 @@
 # K309: Without a history, a running import missed rows that arrived from another table
 
 - State: fixed
-- Test: `tests/cluster/transfer/test_import_proof.py::test_refuses_files_whose_rows_arrive_during_an_import_without_the_history`, `::test_replacement_of_equally_many_rows_doubles_no_file_without_the_history`
+- Test: `tests/cluster/transfer/test_import_proof.py::test_refuses_files_whose_rows_arrive_during_an_import_without_the_history`, `::test_replacement_of_equally_many_rows_doubles_no_file_without_the_history`, `::test_replacement_of_equally_many_rows_doubles_no_file_without_retention`
 
 **Found by** a model-run test.
 

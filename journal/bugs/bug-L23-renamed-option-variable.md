@@ -1,7 +1,7 @@
 # L23: `FENCELINE_INDEX_SUMMARY_INTERVAL` was ignored
 
 - State: fixed
-- Test: `tests/cluster/test_renamed_options.py::test_variable_of_an_earlier_option_name_is_read`
+- Test: None: release 3 removed the earlier option name, and its test
 
 **Found by** a model-run test of the upgrade.
 

@@ -1,8 +1,9 @@
-# L86: On a versioned MinIO bucket, each commit makes later commits slower
+# L86: On a MinIO bucket with versioning or Object Lock, each commit slows later ones, until lease renewals can time out
 
 - State: open
 - Test: `tests/faults/test_commit_confirmation.py::test_commits_do_not_add_versions_of_the_lease`
-- Known issue: On a MinIO bucket with versioning or Object Lock, each commit adds a version of `lease` and slows later commits: from 21 ms to 59 ms after 14,000 commits. With far more versions, renewals can time out. Use an unversioned bucket on MinIO, or exclude `PREFIX/lease` from its versioning.
+- Priority: 3
+- Workaround: Use an unversioned bucket, or [exclude `lease`](../../docs/deployment.md#bucket-settings) from versioning.
 
 **Found by** a model-run test of the fix of B03, which causes it.
 

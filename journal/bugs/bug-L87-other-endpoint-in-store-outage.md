@@ -1,8 +1,9 @@
-# L87: A replica with another endpoint can refuse cached reads in a store outage
+# L87: If the store fails just after a commit, a server with another `--endpoint` than the primary's stops answering from its cache after `--max-staleness`
 
 - State: open
 - Test: `tests/faults/test_staleness.py::test_replica_with_another_endpoint_answers_in_a_store_outage`
-- Known issue: If the store fails just after a commit, a server whose `--endpoint` differs from the primary's, or whose primary is of release 1, refuses reads after `--max-staleness` until the store returns. Give all servers the same `--endpoint`.
+- Priority: 3
+- Workaround: Give all servers the same `--endpoint`.
 
 **Found by** a model-run test of the fix of R54, which causes it.
 

@@ -1,8 +1,9 @@
-# N01: A late conditional slot write lost an acknowledged commit
+# N01: A store that applies both a write of `lease` and a log slot late in one takeover can lose an acknowledged commit
 
-- State: fixed
+- State: partly fixed
 - Test: `tests/faults/test_commit_replacement.py`, `tests/unit/simulator/replaced_slot_test.cpp`
-- Change: A store that applies a conditional slot write late, as an overloaded MinIO can, no longer loses an acknowledged commit.
+- Priority: 1
+- Workaround: Use a store with atomic conditional writes, and do not overload MinIO.
 
 **Found by** a model-run stress test.
 

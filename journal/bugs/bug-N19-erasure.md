@@ -1,5 +1,8 @@
 # N19: deleted values stay in the bucket and in caches
 
+- State: fixed
+- Test: `tests/cluster/test_erasure.py::test_the_runbook_erases_a_key_an_indexed_value_and_a_dropped_column`
+
 **Cause.** Bounds in manifests and versions, index locators, replaced row groups and dropped columns outlive a DELETE, and
 `VACUUM FULL` did nothing. With history, former versions keep the value for 7 more days.
 

@@ -1,4 +1,7 @@
-# N20 to N23: drivers that could not connect, and errors without fields
+# N20, N21, N22, N23: Drivers that could not connect, and errors without fields
+
+- State: fixed
+- Test: `tests/cluster/test_driver_statements.py`
 
 Each driver sends one statement that was refused: an interval as a time zone (Sequelize), `IntervalStyle = iso_8601` (Active Record),
 and a query of `pg_type.typreceive` (ADBC). `pg_type` now has all four I/O functions, and `pg_proc` lists them for the drivers that join it.

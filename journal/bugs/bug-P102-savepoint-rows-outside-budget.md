@@ -1,5 +1,8 @@
 # P102: The row versions that savepoints keep were outside the budget
 
+- State: fixed
+- Test: `tests/cluster/test_transaction_memory.py::test_row_versions_of_savepoints_count_and_then_escalate`
+
 Found by a model-run test. 1,200 times `SAVEPOINT` and an `UPDATE` of one row of 500 kB, without `RELEASE`, grew the primary by 732 MiB at `--query-memory=128MiB`.
 
 **Cause.** The reservation covered the current pending rows. A savepoint also keeps those that later statements replace.
@@ -10,5 +13,3 @@ An overlay also counts its list of rows, and a flush that takes no row no longer
 **Rejected.** Comparing the rows at each `SAVEPOINT`: with an outer savepoint, a loop of `SAVEPOINT` and `RELEASE` would take quadratic time.
 
 **Cost.** One more allocation for each pending row. Once savepoints keep an eighth of the budget, each further small change uploads a block; see [P704](bug-P704-savepoints-cause-uploads.md).
-
-**Test.** `tests/cluster/test_transaction_memory.py::test_row_versions_of_savepoints_count_and_then_escalate`

@@ -2,6 +2,8 @@
 
 - State: open
 - Test: `tests/cluster/test_restore_at_sequence_limit.py::test_restore_follows_a_corrected_setval_despite_a_text_default` (expected failure)
+- Priority: 3
+- Workaround: Copy the rows with `INSERT ... SELECT` from the table `AS OF` that position.
 
 **Found by** a model-run test.
 

@@ -2,6 +2,8 @@
 
 - State: open
 - Test: `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[P602]` (expected failure)
+- Priority: 3
+- Workaround: Write the constraint as `CHECK (VALUE IS NOT NULL)`.
 
 **Found by** a model-run test of the fix of P503.
 

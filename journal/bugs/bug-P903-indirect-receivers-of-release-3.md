@@ -1,8 +1,8 @@
 # P903: A purge misses some receivers of release 3 once the transfer has expired
 
-- State: open
-- Test: `tests/unit/history/received_rows_test.cpp` (`expected_failure_follows_a_detach_whose_commit_drops_the_parent`)
-- Known issue: Once a transfer by release 3 has expired, a purge can miss its receiver if that transaction dropped the parent, truncated the receiver or exchanged it twice, or if the rows passed through another table with partitions. Run `VACUUM FULL` and a purge on each table that received a partition before the upgrade.
+- State: fixed
+- Test: `tests/unit/history/received_rows_test.cpp`, `tests/unit/history/history_test.cpp`
+- Change: A purge reaches each table that may have received a partition under release 3, or fails with 55000 and names it.
 
 **Found by** a model-run test of the fix of [P304](bug-P304-receivers-of-release-3.md).
 
@@ -11,7 +11,18 @@
 **Cause.** A transfer of release 3 names two tables and no partition. A detach that drops the parent has the same
 description as an attach to a new table, and no record tells which partition of an intermediate table had the rows.
 
-**Fix.** None. Counting every such table as a receiver would end the history of unrelated ones, as in
-[P902](bug-P902-emptied-staging-table-of-release-3.md). The first form could be decided by reading the table's version.
+**Fix.** `ReceivedRows` keeps the *possible sources* of each table beside the certain ones, and `RowHolder` stores them. They follow each later transfer, and end when the table is emptied, rewritten or purged.
 
-**Cost.** None.
+| Possible receiver | The purge |
+|---|---|
+| Has no partitions | Rewrites it, and ends its history, as it already did while the transfer was in the history |
+| Has partitions | Fails with 55000, and names `VACUUM FULL` and a purge of that table as the remedy |
+| Has partitions, and its purge would in turn fail for this table | Rewrites all its partitions, and ends its history |
+
+**Rejected.** Counting each possible source as a certain one would end the history of unrelated tables without a question, as in [P902](bug-P902-emptied-staging-table-of-release-3.md).
+Refusing for every connected table would demand the rewrite of each archive that has ever shared a staging table.
+
+**Limits.** A table that one commit has truncated and loaded is taken to pass on only the new rows. The purge of a staging table does not reach the partitions that it loaded under release 3.
+Nothing is stored of a transfer that an earlier release has already expired. The upgrade step of release 4 covers all three.
+
+**Cost.** The new field is optional. Release 4 ignores and drops it, and then behaves as before.

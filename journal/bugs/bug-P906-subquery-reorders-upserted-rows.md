@@ -1,7 +1,9 @@
-# P906: A subquery in DO UPDATE changes the numbers that nextval gives
+# P906: A subquery in `DO UPDATE` can change the numbers that `nextval` gives, but repeats none
 
 - State: partly fixed
 - Test: `tests/cluster/test_sequence_calls.py::test_calls_after_on_conflict_follow_the_proposed_rows`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[P906]` (expected failure)
+- Priority: 2
+- Workaround: Call `nextval` outside the subquery, in an assignment of its own.
 
 **Found by** a model-run test of the fix of Z801.
 

@@ -1,10 +1,11 @@
-# Q41: Some forms that release 1 listed are refused
+# Q41: Volatile functions in some positions, and a repeated empty grouping set in a correlated subquery, fail with 0A000
 
 - State: partly fixed
 - Test: `tests/cluster/test_refused_forms.py::test_gives_the_answer_of_postgresql`
 - Change: Volatile functions such as `random()` work in correlated subqueries, `FROM` functions, group, sort and window keys and row comparisons. So do a varying `ntile` argument, an infinite or computed zero `RANGE` offset, quotation markers in `substring`, grouping sets over a value and its cast or over an outer column, and a repeated empty grouping set in a correlated subquery.
+- Priority: 3
+- Workaround: Compute the value in a top-level `WITH` query; see [the positions](../../docs/sql-functions.md#unsupported-parts-of-functions). Use `UNION ALL` for the repeated set.
 - Upgrade: Rewrite queries that use a volatile function in a position that docs/sql-functions.md lists as unsupported: compute the value in a top-level `WITH` query, or in a subquery in `FROM` of the outer query.
-- Known issue: These fail with 0A000: `random()` and other volatile functions in the positions that docs/sql-functions.md lists, such as a shared `WITH` query inside a correlated subquery. Compute the value in a top-level `WITH` query or in the outer query.
 
 **Found by** a model-run comparison of the documents with those of release 1.
 

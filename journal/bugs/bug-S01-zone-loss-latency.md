@@ -1,8 +1,9 @@
-# S01: The loss of a zone raises latency and can refuse lookups
+# S01: The loss of a zone slows lookups for some seconds
 
 - State: partly fixed
-- Test: `tests/cluster/test_request_quota.py::test_returning_candidate_stays_within_the_limit`
-- Known issue: When a zone fails during a partition job, single seconds have a p99 of 140 to 550 ms. No answer is wrong.
+- Test: `tests/cluster/test_request_quota.py::test_returning_candidate_stays_within_the_limit`. The remainder shows only in the benchmark at full size
+- Priority: 3
+- Workaround: [Resend reads to another zone](../../docs/load-balancing.md#resend-to-another-zone).
 
 **Found by** a model-run test of the main job.
 

@@ -1,8 +1,9 @@
-# S02: An empty pool refuses queries while it fills
+# S02: A cluster that starts with empty caches under full load refuses queries with 40001 until they have filled
 
 - State: partly fixed
 - Test: `tests/cluster/test_store_outages.py::test_empty_pool_refuses_no_lookup` (expected failure)
-- Known issue: With empty disk caches at full load, replicas refuse queries with 40001 while they fill: for over 40 s in the benchmark, and for 47 minutes at a simulated 250 TB. Keep `--cache-dir` across restarts, and raise the load gradually.
+- Priority: 3
+- Workaround: Keep `--cache-dir` across restarts, and raise the load gradually.
 
 **Found by** a model-run test of the main job.
 

@@ -1,5 +1,8 @@
 # V111: a clone shares the counter of a fully reserved sequence
 
+- State: fixed
+- Test: `tests/cluster/test_restored_sequences.py::test_clone_of_a_fully_reserved_sequence_has_its_own_counter`
+
 Fixed. After one insert into an identity column with `MAXVALUE 20`, `RESTORE TABLE ... INTO clone` and
 `setval('clone_id_seq', 1, false)`, the source table generates 1 a second time.
 

@@ -1,5 +1,8 @@
 # V131: a table's first index merge brought erased keys back
 
+- State: fixed
+- Test: `tests/cluster/test_merged_index.py::test_first_merge_keeps_no_key_that_vacuum_full_has_erased`
+
 **Cause.** `VACUUM FULL` drops the merged segments, and a merge step is discarded if that list has changed. Before the first
 merge the list is empty, and stays so. A step that had read the old segments then committed after `VACUUM FULL` and
 `PURGE HISTORY`, with the key prefixes and hashes of the erased rows. The next merge only moved it into the history.

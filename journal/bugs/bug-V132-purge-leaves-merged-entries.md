@@ -1,5 +1,8 @@
 # V132: the purge of a detached partition left its keys in the former parent
 
+- State: fixed
+- Test: `tests/cluster/test_merged_index.py::test_purge_finds_the_former_parent_after_the_detach_and_the_segments_have_expired`
+
 **Cause.** A merged index segment keeps the entries of a partition that has left, until a quarter of its entries are stale. After
 `DETACH PARTITION`, `DROP TABLE` and `PURGE HISTORY` of one month in six, the purge succeeded, but the parent's current
 version still had the key prefixes and value hashes of that month. An exchange leaves the same entries.

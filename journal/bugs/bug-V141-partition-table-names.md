@@ -1,5 +1,8 @@
 # V141: A clone took the name of another table's partition
 
+- State: fixed
+- Test: `tests/cluster/test_partition_tables.py::test_no_other_table_takes_the_name_of_a_partition`, `test_restored_partitions_are_tables`
+
 A partition table's name belongs to the table with the longest name that is its prefix. After
 `RESTORE TABLE inv ... INTO inv_2026`, the clone had the flag `has_partition_tables` and a partition `inv_2026_01`,
 so reads and writes of that name went to the clone. `ADD PARTITION` on such a table did the same. Conversely, a restore

@@ -1,5 +1,8 @@
 # V142: Sequence functions ran for other rows than in PostgreSQL
 
+- State: fixed
+- Test: `tests/cluster/test_sequences.py::test_currval_does_not_return_the_value_of_another_row`, `tests/cluster/statement_scripts/sequences.sql`
+
 DuckDB computes a select list before ORDER BY and LIMIT, one call at a time for up to 2,048 rows, and drops unread columns.
 
 | Statement | Was | Now |

@@ -1,5 +1,8 @@
 # V144: RESTORE gave defaults the wrong sequence or position
 
+- State: fixed
+- Test: `tests/cluster/test_restored_sequences.py`
+
 A stored default names its sequence, and a restore corrected only the names of owned ones.
 
 | Before the restore | Was | Now |

@@ -1,5 +1,8 @@
 # V147: An advisory lock did not prevent a lost update after an unknown outcome
 
+- State: fixed
+- Test: `tests/faults/test_open_transactions.py::test_late_commit_fails_a_lock_holder`
+
 A commit that times out (08007) releases its advisory locks while the primary keeps its lease. The next holder read the
 former value, the commit appeared, and the holder overwrote it. `LockValidator` covered only transactions that had already written or locked a table.
 

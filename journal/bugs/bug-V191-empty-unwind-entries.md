@@ -1,5 +1,8 @@
 # V191: an exception through some functions aborted the server
 
+- State: fixed
+- Test: the lead's CI check
+
 **Symptom.** After an unrelated change of the lookup path, `WHERE id = 2.5` ended the server with SIGABRT in `_Unwind_Resume`,
 without a message. The first guess, a compiler fault with temporaries in coroutines, was wrong.
 

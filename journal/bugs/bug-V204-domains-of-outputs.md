@@ -1,5 +1,8 @@
 # V204: Views and CREATE TABLE AS dropped the domains of columns
 
+- State: fixed
+- Test: `tests/cluster/statement_scripts/domain_outputs.sql`, `tests/cluster/test_feature_combinations.py::test_table_from_query_keeps_the_domain_of_a_cast`
+
 The new table accepted values that the domain forbids. The dump of a view that groups by a primary key also failed in PostgreSQL,
 because `pg_dump` first creates it with the catalog's column types.
 

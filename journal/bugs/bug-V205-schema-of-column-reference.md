@@ -1,5 +1,8 @@
 # V205: A column reference ignored its schema, and DELETE removed every row
 
+- State: fixed
+- Test: `tests/cluster/statement_scripts/qualified_columns.sql`, `tests/cluster/test_feature_combinations.py::test_view_does_not_depend_on_the_schemas_of_columns`
+
 The parser read `schema.table.column` as `table.column`. In `DELETE FROM live.t WHERE EXISTS (SELECT FROM archive.t WHERE
 archive.t.id = live.t.id)`, both sides were the inner table, so the condition held for each row.
 

@@ -1,5 +1,8 @@
 # V222: An import loaded its files again into a restored table
 
+- State: fixed
+- Test: `tests/cluster/transfer/test_import_objects.py::test_refuses_files_whose_rows_a_restored_table_has`
+
 Entries of `fenceline_imported_files` belong to an OID, and RESTORE gives a dropped table a new one. The next run of the same
 import doubled every row of a table without a primary key. A clone also has its own OID.
 

@@ -4,7 +4,7 @@
 - Test: `tests/cluster/test_connection_bursts.py::test_kernel_queues_a_burst_of_connections`
 - Change: Each listener's backlog is `net.core.somaxconn`, in place of 128.
 
-**Found by** the [timeline of a commit](../commit-timeline.md). In each run with 512 sessions, a few of the first uploads took 1.1 to 1.2 s,
+**Found by** the timeline of a commit. In each run with 512 sessions, a few of the first uploads took 1.1 to 1.2 s,
 and all later commits of the table waited for them. `TcpExtListenOverflows` rose by 350 in one run.
 
 **Cause.** Asio passes the constant `SOMAXCONN` to `listen`. The toolchain's headers are those of an old glibc, where it is 128. The

@@ -1,5 +1,8 @@
 # V251: An erased key stayed in `residency-plan`
 
+- State: fixed
+- Test: Not recorded
+
 A split key of the pool is the prefix of a row's primary key. If one customer has many rows, it includes the whole first column,
 such as a login. The plan kept it after `DELETE`, `VACUUM FULL` and `PURGE HISTORY`, and so did its copy in the bucket. The
 test of the runbook searched that object too, but its table was too small to be split.

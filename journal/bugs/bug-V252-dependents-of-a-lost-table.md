@@ -1,5 +1,8 @@
 # V252: The dependents of a table that `reincarnate` dropped were unusable
 
+- State: fixed
+- Test: Not recorded
+
 `reincarnate` removes a lost table from the log's state, and rewrites no other definition. Each insert into a table with a foreign key to it
 then failed with 40001, which a client retries for ever. The sequence of its identity column could never be dropped.
 

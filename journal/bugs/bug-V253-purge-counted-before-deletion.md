@@ -1,5 +1,8 @@
 # V253: `fenceline_erased_purges` rose while the bucket still had the value
 
+- State: fixed
+- Test: Not recorded
+
 With `--history-retention 0`, or once the history had expired, the erased objects were ordinary garbage, and the purge had none of its own.
 It then counted as complete at once, `--retention` too early. The runbook's next step, the run of a backup, therefore deleted nothing.
 A purge also overtook ordinary garbage whose deletion had failed, or was that of a large table.

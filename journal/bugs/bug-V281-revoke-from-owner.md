@@ -1,5 +1,8 @@
 # V281: REVOKE from an owner had no effect, and a former owner kept its grants
 
+- State: fixed
+- Test: Not recorded
+
 After `REVOKE DELETE ON ledger FROM owner`, the owner still deleted rows. `REVOKE CREATE` from the owner of a schema was ignored too.
 A grant to the owner, as `GRANT ALL ON ALL TABLES` makes, survived `OWNER TO`.
 

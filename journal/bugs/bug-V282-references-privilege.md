@@ -1,5 +1,8 @@
 # V282: A GRANT that named REFERENCES, TRIGGER or MAINTAIN failed
 
+- State: fixed
+- Test: Not recorded
+
 `pg_dump` lists these for a role that has all privileges but one, so the restore lost the whole grant.
 
 **Fix.** `REFERENCES` permits a foreign key, and `MAINTAIN` permits `VACUUM FULL` and `LOCK TABLE`. They use the two stored bits that only schemas

@@ -1,5 +1,8 @@
 # V283: A CHECK with a guard refused valid rows
 
+- State: fixed
+- Test: Not recorded
+
 `CHECK (n = 0 OR 10 / n > 1)` failed with 22012 for `n = 0`, also in a domain. DuckDB skips the remaining terms of `AND` and `OR` in a
 condition, but computes all of them below `NOT`.
 

@@ -1,5 +1,8 @@
 # V284: LOCK TABLE kept the old definitions of tables that it did not name
 
+- State: fixed
+- Test: Not recorded
+
 After `LOCK a IN ACCESS SHARE MODE` in a read-only REPEATABLE READ transaction, a replica returned a column of `b` whose drop it had replayed.
 The client had not asked for that, so it broke P3.
 

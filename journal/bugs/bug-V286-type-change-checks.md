@@ -1,5 +1,8 @@
 # V286: ALTER COLUMN TYPE left a CHECK violated, or failed for a generated column
 
+- State: fixed
+- Test: Not recorded
+
 `n << 15 < 0` holds for the `smallint` 1, but not for the `integer`. That change keeps the stored values, and so validated nothing. It now
 reads the columns of those constraints.
 

@@ -1,6 +1,6 @@
 # Y201: An import skipped the files of a dropped partition table of the same name
 
-- State: fixed while the history has the drop
+- State: fixed
 - Test: `tests/cluster/transfer/test_import_ledger.py::test_refuses_the_entries_of_a_dropped_partition_table`
 
 **Found by** a model-run test.
@@ -14,3 +14,5 @@ since `DETACH` and `ATTACH` keep the rows.
 
 **Cost.** One query of the history for an import into a partition table that skips files. Without the drop in the history,
 the case looks like a `TRUNCATE`, after which the user deletes the entries.
+
+**Limit.** The refusal needs the drop in the history. The manual says to delete the entries otherwise.

@@ -1,7 +1,7 @@
 # Y204: Errors and information_schema omitted the constraints of domains
 
 - State: fixed
-- Tests: `tests/cluster/test_roles.py::test_metadata_has_domain_constraints_and_referenced_tables`, `test_domain_violation_names_the_data_type`
+- Test: `tests/cluster/test_roles.py::test_metadata_has_domain_constraints_and_referenced_tables`, `test_domain_violation_names_the_data_type`
 
 **Found by** a model-run test.
 

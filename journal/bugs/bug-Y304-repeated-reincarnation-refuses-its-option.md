@@ -1,5 +1,8 @@
 # Y304: After a failure, the same `reincarnate --accept-loss-at-lsn` command was refused
 
+- State: fixed
+- Test: `tests/faults/test_repeated_reincarnation.py`
+
 Found by a model-run test, for a failure between the swaps of `checkpoint` and of `lease`. A run of 12 kinds of loss against a failure at each write then showed three causes.
 
 **Cause.** The value is a hash of the problems, which the failed run had changed:

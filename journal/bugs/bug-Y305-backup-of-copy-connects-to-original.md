@@ -1,5 +1,8 @@
 # Y305: A backup of a copy connected to the primary of the original
 
+- State: fixed
+- Test: `tests/faults/test_backup_link.py`
+
 Found by a model-run test. The `lease` of a copy names the original's primary. A backup of that copy kept that primary from deleting garbage and purged objects, and made its backup lag look healthy.
 
 **Cause.** `PrimaryLink` connected to any holder, without the comparison of stores that servers make.

@@ -1,5 +1,8 @@
 # Y310: On a replica of a backup, AS OF a later time omitted commits
 
+- State: fixed
+- Test: `tests/cluster/test_backup_replica.py::test_time_after_the_last_commit_of_the_backup_is_refused`
+
 Found by a model-run test. A time after the backup's last commit was answered from the backup's position, and the answer changed after the next backup.
 
 **Cause.** `HistoryService` took the end of the log as proof that no earlier commit is missing. The log of a backup proves that only up to its last commit.

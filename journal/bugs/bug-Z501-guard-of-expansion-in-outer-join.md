@@ -2,7 +2,8 @@
 
 - State: open
 - Test: `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[Z501]`
-- Known issue: `WHERE jsonb_typeof(body) = 'array'` does not guard `jsonb_array_elements(body)` within the nullable input of an outer join, so the query can fail with 22023. Write an inner join, which is equivalent, or guard the argument with `CASE`.
+- Priority: 3
+- Workaround: Write an inner join, which is equivalent, or guard the argument with `CASE`.
 
 **Found by** a model-run test, as part of [P405](bug-P405-guard-of-expansion-after-comma.md).
 

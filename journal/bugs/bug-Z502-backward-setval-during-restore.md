@@ -1,8 +1,8 @@
 # Z502: RESTORE does not skip the values that another session takes and rewinds before the commit
 
-- State: open
+- State: fixed
 - Test: `tests/cluster/test_concurrent_sequence_restore.py::test_restored_sequence_follows_the_values_before_a_backward_setval`
-- Known issue: If another session takes values of a sequence during an open `RESTORE`, and then moves it back with `setval`, the restored sequence can return those values again. Run `setval` after the commit instead.
+- Change: `RESTORE` skips the values that another session takes and rewinds with `setval` before the commit.
 
 **Found by** a model's reading of the fix of Y401, and then reproduced.
 
@@ -12,7 +12,9 @@ restored sequence continues at 289. Without the restore, that `setval` would rep
 **Cause.** The commit compares the new counter with the present position of the former one, and a backward `setval` clears
 `Counter::is_generated`.
 
-**Fix.** None yet. `SequenceAllocator` would have to keep the highest generated position since `record_restore`. One
-since the start of the server would also skip values that were rewound before the restored position.
+**Fix.** From the start of its first `RESTORE`, a transaction receives each position that a `setval` leaves behind (`SequenceAllocator::watch_rewinds`), and its commit skips those too.
+A `setval` is reported when its write ends, so either the scan of the history or the watch has it.
+
+**Rejected.** One highest position since the start of the server would also skip values that were rewound before the restored position.
 
 **Cost.** None.

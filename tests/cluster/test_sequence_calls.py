@@ -677,7 +677,7 @@ def test_subquery_of_values_reads_the_write_of_an_earlier_row(connections):
         "SELECT v, nextval('n') FROM (VALUES (0), ((SELECT lastval() {0}))) q (v)",
         "SELECT v, nextval('n') FROM (VALUES (0), ((SELECT currval('n') {0}))) q (v)",
         "SELECT v, currval('n') FROM (VALUES (0), ((SELECT nextval('n') {0}))) q (v)",
-        "SELECT * FROM (VALUES ((SELECT nextval('n') {0})), ((SELECT currval('n') FROM settings))) q",
+        "VALUES ((SELECT nextval('n') {0})), ((SELECT currval('n') FROM settings))",
     ],
 )
 def test_subquery_of_values_that_runs_out_of_order_is_refused(connections, statement, source):

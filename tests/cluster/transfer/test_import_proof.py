@@ -221,6 +221,35 @@ def test_replacement_of_equally_many_rows_doubles_no_file_without_the_history(
     assert process.returncode == int(batch_number == 1), output
 
 
+@pytest.mark.parametrize("batch_number", [1, 2])
+def test_replacement_of_equally_many_rows_doubles_no_file_without_retention(
+    start_cluster, batch_number
+):
+    cluster = start_cluster("--history-retention=0", replicas=0)
+    if cluster.store:
+        cluster.store.set_listing_delay(0)
+    with cluster.connect() as database:
+        database.execute(
+            "CREATE TABLE source (month int, id int); CREATE TABLE target (LIKE source)"
+        )
+        source = ObjectSource(cluster, database)
+        source.write_objects(MONTH_FILES)
+        source.run_import(key="month=2", table="source")
+        batches = []
+
+        def replace_before_batch(data):
+            if b"BEGIN ISOLATION" in data:
+                batches.append(data)
+                if len(batches) == batch_number:
+                    replace_imported_rows(database)
+            return data
+
+        with start_rewriting_proxy(cluster.dsns["candidate-1"], replace_before_batch) as dsn:
+            source.run_import(dsn=dsn, exit_status=int(batch_number == 1))
+        assert len(batches) >= batch_number
+        assert source.read_rows().count((2, 2)) == 2
+
+
 @pytest.mark.parametrize("has_earlier_rows", [False, True])
 @pytest.mark.parametrize("loaded_file_count", [0, 1])
 def test_refuses_rows_that_arrive_during_the_initial_transaction(

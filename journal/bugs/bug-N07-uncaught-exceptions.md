@@ -1,24 +1,0 @@
-# N07: An exception of a statement ended its connection, or the server
-
-- State: fixed
-- Test: `tests/unit/server/query_handler_test.cpp`, `tests/unit/cache/object_cache_test.cpp::exception_fails_only_its_read`
-
-**Found by** a model-run test of recursive queries, one of which made the binder throw `std::out_of_range`.
-
-**Cause.** Only the listener caught exceptions, and it closed the connection. Work that a statement spawns or posts had no
-handler at all, so its exception ended the process.
-
-**Fix.** `QueryHandler::run` turns an exception of any message into an error, and takes the usual path of errors. The
-encoders of backend messages remove an incomplete message. Spawned work returns its exception as the error for which the
-statement already waits: scans, partial aggregates, estimates, COPY, sorting, encoding, uploads, and shared, hedged and peer reads.
-Like any failed store request, the last four reach the client as 40001.
-
-An exception in the commit of a write gives 08007. XX000 would claim a rollback, although the changes may have been proposed.
-
-**Rejected.** A handler in `spawn_task` alone would leave the waiting statement without a result, and would let the replication
-loop continue after a partial update. An exception there still ends the process.
-
-**Limit.** mimalloc aborts when the kernel refuses memory, so `std::bad_alloc` comes only from size checks and libraries.
-The memory budget is what prevents exhaustion.
-
-**Cost.** One coroutine frame for each spawned read, and one read of a thread-local counter for each backend message.
