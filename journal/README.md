@@ -62,6 +62,7 @@ its decision, and [the manual](../README.md#documentation) describes the present
 - [Telling the operator what a larger pool would save](pool-sizing.md)
 - [Admission control and hedged reads](admission.md)
 - [Lookups borrow from the cluster's limit](request-quota.md)
+- [One request limit for users, uploads and partitions, and a circuit breaker](fair-quota.md)
 - [Hedging by default, and a quota for each request class](hedging.md)
 - [Peer transport](peer-transport.md)
 

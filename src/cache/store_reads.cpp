@@ -24,6 +24,8 @@ struct StoreReads::Batch {
 
   ObjectId object;
   RequestClass request_class;
+  /// One user's refusal must not fail the read of another.
+  UserId user;
   ByteRange range;
   AsyncValue<Result<SharedBytes>> bytes;
 };
@@ -42,12 +44,13 @@ Task<Result<SharedBytes>> StoreReads::read_coalesced(ObjectId object, ByteRange 
   std::unique_lock lock(mutex_);
   auto open = std::ranges::find_if(open_batches_, [&](const std::shared_ptr<Batch>& batch) {
     return batch->object == object && batch->request_class == options.request_class &&
-           batch->can_add(range);
+           batch->user == options.user && batch->can_add(range);
   });
   const bool is_first = open == open_batches_.end();
   if (is_first) {
-    open = open_batches_.insert(
-        open, std::make_shared<Batch>(object, options.request_class, ByteRange{range.offset, 0}));
+    open = open_batches_.insert(open,
+                                std::make_shared<Batch>(object, options.request_class, options.user,
+                                                        ByteRange{range.offset, 0}));
   }
   const std::shared_ptr<Batch> batch = *open;
   batch->range = {std::min(batch->range.offset, range.offset), batch->range.length + range.length};

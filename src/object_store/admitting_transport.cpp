@@ -9,6 +9,8 @@ namespace fenceline {
 namespace {
 
 constexpr Duration kMaxBackgroundWait = std::chrono::seconds(30);
+/// The interval of the grants, each of which can shorten the wait of an upload.
+constexpr Duration kMaxUploadSleep = std::chrono::milliseconds(100);
 
 class AdmittingTransport final : public HttpTransport {
  public:
@@ -18,8 +20,10 @@ class AdmittingTransport final : public HttpTransport {
   Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
     const RequestClass request_class = request.options.request_class;
     const TimePoint arrival_time = Clock::now();
+    bool is_delayed = false;
+    if (request_class == RequestClass::kUpload) is_delayed = co_await wait_for_upload_quota();
     Result<Duration> wait = admit_request(request, arrival_time);
-    const bool is_delayed = !wait || *wait > Duration::zero();
+    is_delayed |= !wait || *wait > Duration::zero();
     while (!wait && is_background(request_class) &&
            Clock::now() - arrival_time < kMaxBackgroundWait) {
       co_await sleep_for(AdmissionController::kPacedRetryInterval);
@@ -47,10 +51,20 @@ class AdmittingTransport final : public HttpTransport {
   }
 
  private:
+  /// Returns whether it has waited.
+  Task<bool> wait_for_upload_quota() {
+    const std::uint64_t ticket = controller_.queue_upload(Clock::now());
+    for (bool has_waited = false;; has_waited = true) {
+      const Duration wait = controller_.get_upload_wait(ticket, Clock::now());
+      if (wait == Duration::zero()) co_return has_waited;
+      co_await sleep_for(std::min(wait, kMaxUploadSleep));
+    }
+  }
+
   Result<Duration> admit_request(const HttpRequest& request, TimePoint now) {
     return controller_.admit_request(request.options.request_class, now,
-                                     absl::HashOf(request.url, request.headers),
-                                     request.range_size);
+                                     absl::HashOf(request.url, request.headers), request.range_size,
+                                     request.options.user);
   }
 
   std::unique_ptr<HttpTransport> inner_;
@@ -64,8 +78,10 @@ class AdmittingTransport final : public HttpTransport {
 }  // namespace
 
 Deadline extend_for_quota(const RequestOptions& options) {
-  const bool may_wait = is_background(options.request_class) && options.deadline != kNoDeadline;
-  return may_wait ? options.deadline + kMaxBackgroundWait : options.deadline;
+  const bool may_wait =
+      is_background(options.request_class) || options.request_class == RequestClass::kUpload;
+  return may_wait && options.deadline != kNoDeadline ? options.deadline + kMaxBackgroundWait
+                                                     : options.deadline;
 }
 
 std::unique_ptr<HttpTransport> create_admitting_transport(std::unique_ptr<HttpTransport> inner,

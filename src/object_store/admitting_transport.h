@@ -12,8 +12,8 @@ namespace fenceline {
 std::unique_ptr<HttpTransport> create_admitting_transport(std::unique_ptr<HttpTransport> inner,
                                                           AdmissionController& controller);
 
-/// Returns `options.deadline`, extended by the time that a background request may wait for quota.
-/// It is the deadline of a caller that waits for a shared request.
+/// Returns `options.deadline`, extended by the time that a background request or an upload may
+/// wait for quota. It is the deadline of a caller that waits for a shared request.
 Deadline extend_for_quota(const RequestOptions& options);
 
 }  // namespace fenceline

@@ -87,7 +87,10 @@ class HedgingTransport final : public HttpTransport {
       policy_.record_hedged_read(*first_latency, *duplicate_latency);
     const bool is_last = --read->pending_count == 0;
     lock.unlock();
-    if (is_last || is_success(response)) read->response.set(std::move(response));
+    const bool is_throttled = response && is_throttling_status(response->status);
+    const bool is_returned =
+        (is_last || is_success(response)) && read->response.set(std::move(response));
+    if (is_throttled && !is_returned) controller_.record_throttled_hedge();
   }
 
   /// Returns whether the credit suffices for a duplicate.
@@ -108,7 +111,7 @@ class HedgingTransport final : public HttpTransport {
       return false;
     --credit_;
     if (is_second && !controller_.admit_second_hedge(Clock::now())) return false;
-    if (!is_second && !controller_.admit_hedge(Clock::now())) {
+    if (!is_second && !controller_.admit_hedge(Clock::now(), read.request.options.user)) {
       refusal_count_.Increment();
       return false;
     }

@@ -13,6 +13,7 @@
 #include "common/cryptography.h"
 #include "common/resource_limits.h"
 #include "object_store/admitting_transport.h"
+#include "object_store/breaking_transport.h"
 #include "object_store/store_endpoint.h"
 #include "object_store/store_failure.h"
 #include "object_store/store_url.h"
@@ -24,6 +25,8 @@ namespace {
 
 constexpr std::size_t kMaxKeysPerDelete = 1000;
 constexpr int kMaxPageAttemptCount = 3;
+/// No object has this key. `CircuitBreaker` needs only a response.
+constexpr char kCheckKey[] = "reachability-check";
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 
 std::string encode_path(std::string_view path) {
@@ -305,8 +308,15 @@ Result<std::unique_ptr<ObjectStore>> create_s3_store(const S3Options& options,
     transport = create_hedging_transport(std::move(transport), *admission, options.hedging);
     transport = create_admitting_transport(std::move(transport), *admission);
   }
-  transport = create_upload_queue(create_retrying_transport(std::move(transport)),
-                                  get_file_descriptor_limit());
+  transport = create_retrying_transport(std::move(transport));
+  if (admission != nullptr) {
+    // A commit can depend on the primary's reads.
+    transport = create_breaking_transport(
+        std::move(transport),
+        fmt::format("{}/{}", route.bucket_url, encode_path(location.prefix + kCheckKey)),
+        [admission] { return admission->has_primary_grant(Clock::now()); });
+  }
+  transport = create_upload_queue(std::move(transport), get_file_descriptor_limit());
   return std::make_unique<S3Store>(std::move(transport), std::move(route.bucket_url),
                                    std::move(location.prefix), std::move(encryption_headers),
                                    options);

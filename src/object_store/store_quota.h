@@ -2,6 +2,9 @@
 
 #include <array>
 #include <cstddef>
+#include <vector>
+
+#include "common/identifiers.h"
 
 /// What each server tells the primary about its store requests, and what it is granted in return.
 /// See `QuotaDivider`.
@@ -19,12 +22,17 @@ enum PacedClass : std::size_t {
 /// Requests per second.
 using PacedRates = std::array<double, kPacedClassCount>;
 
+/// A server that is cut off from a live primary reads at most this fraction of an equal share.
+inline constexpr double kCutOffReadShare = 0.8;
+/// The share of the limit that uploads have whatever the readers do.
+inline constexpr double kMinUploadShare = 0.2;
+
 /// What has happened on one server, or on all, since the previous report.
 struct StoreActivity {
-  /// The requests that never wait: the log, the lease and uploads.
+  /// The requests that never wait: the log and the lease.
   double essential_count = 0;
   double lookup_count = 0;
-  /// Hedges and paced requests.
+  /// Hedges, uploads and paced requests.
   double other_count = 0;
   /// A lookup was refused for lack of quota, or on the primary, waited as long.
   bool has_refusals = false;
@@ -32,6 +40,8 @@ struct StoreActivity {
   bool is_throttled = false;
   /// The store took far longer than usual for a lookup's read, as when it queues requests.
   bool is_congested = false;
+  /// The requests that got a 503, hedges included.
+  double throttled_count = 0;
 
   StoreActivity& operator+=(const StoreActivity& other) {
     essential_count += other.essential_count;
@@ -40,9 +50,26 @@ struct StoreActivity {
     has_refusals |= other.has_refusals;
     is_throttled |= other.is_throttled;
     is_congested |= other.is_congested;
+    throttled_count += other.throttled_count;
     return *this;
   }
   bool operator==(const StoreActivity&) const = default;
+};
+
+/// One user's part of `StoreDemand`.
+struct UserDemand {
+  UserId user;
+  double lookups = 0;
+  double distinct_lookups = 0;
+  /// The statements per second that the server has answered. Their reads are mostly on others.
+  double statements = 0;
+  /// The server's last grant had a rate for this user.
+  bool is_limited = false;
+  /// Positive. Multiplies the user's weight, and the reads for each statement up to which it is an
+  /// ordinary user. No message carries it, because no role has a priority.
+  double priority_weight = 1;
+
+  bool operator==(const UserDemand&) const = default;
 };
 
 /// Moving averages of the requests per second that one server asked for, refused ones included.
@@ -55,6 +82,12 @@ struct StoreDemand {
   PacedRates paced{};
   /// The part of the fill whose requests each save many misses.
   double large_fills = 0;
+  /// Omits user 0.
+  std::vector<UserDemand> users;
+  /// Includes the rate that would soon empty the queue. Only the primary's counts.
+  double uploads = 0;
+  /// Set by the primary for a server that may be running, but sends no reports.
+  bool is_unreachable = false;
 
   bool operator==(const StoreDemand&) const = default;
 };
@@ -64,6 +97,14 @@ struct StoreUsage {
   StoreActivity activity;
 
   bool operator==(const StoreUsage&) const = default;
+};
+
+struct UserRate {
+  UserId user;
+  /// Lookups per second.
+  double rate = 0;
+
+  bool operator==(const UserRate&) const = default;
 };
 
 /// One server's part of the store's request limit.
@@ -78,6 +119,10 @@ struct StoreQuota {
   bool is_overloaded = false;
   /// Reads wait instead of being refused, because a change may depend on them.
   bool is_primary = false;
+  /// The limited users. Their lookups use these rates instead of `read_rate`, and get no hedges.
+  std::vector<UserRate> user_rates;
+  /// 0 stands for `kMinUploadShare` of the configured limit. Only the primary gets another value.
+  double upload_rate = 0;
 
   bool operator==(const StoreQuota&) const = default;
 };

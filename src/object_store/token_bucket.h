@@ -17,6 +17,8 @@ class TokenBucket {
     capacity_ = capacity;
   }
   double get_rate() const { return rate_; }
+  /// Negative in debt.
+  double get_token_count() const { return token_count_; }
   void add_time(double seconds) {
     token_count_ = std::min(token_count_ + rate_ * seconds, capacity_);
   }
@@ -37,7 +39,7 @@ class TokenBucket {
   /// Takes a token in any case, but lets the debt grow only to twice the capacity.
   void borrow_token() { token_count_ = std::max(token_count_ - 1, -2 * capacity_); }
   /// Takes tokens in any case, without a bound on the debt.
-  void remove_tokens(int count) { token_count_ -= count; }
+  void remove_tokens(double count) { token_count_ -= count; }
   void cancel_debt() { token_count_ = std::max(token_count_, 0.0); }
 
  private:

@@ -7,10 +7,11 @@
 /// spread to every quota.
 namespace fenceline {
 
+/// Omits `uploads` and `is_unreachable`.
 void encode_usage(const StoreUsage& usage, proto::FollowerReport& report);
 StoreUsage decode_usage(const proto::FollowerReport& report);
 
-/// Omits `is_primary`.
+/// Omits `is_primary` and `upload_rate`.
 void encode_quota(const StoreQuota& quota, proto::Heartbeat& heartbeat);
 StoreQuota decode_quota(const proto::Heartbeat& heartbeat);
 

@@ -167,6 +167,10 @@ Task<> ReplicationNode::run_effect(EffectId id, Effect effect) {
     log_failure(effect, status.error());
   if (is_lease_write && result)
     suspension_guard_.record_renewal(send_time, options_.protocol.get_lease_validity());
+  if (const auto* read = std::get_if<ReadEffect>(&effect);
+      read != nullptr && read->key == kLeaseKey && result) {
+    detect_cut_off(result->bytes);
+  }
   apply_event([&] { queue_.complete_effect(id, result); });
 }
 
@@ -246,6 +250,7 @@ Task<> ReplicationNode::run_ticks() {
   Status logged_status;
   bool is_refusal_logged = false;
   while (true) {
+    services_.admission.record_statements(take_statement_counts());
     if (ProtocolNode::Term* term = node_->get_term()) send_heartbeats(*term);
     send_report();
     quota_gauge.Set(services_.admission.get_total_rate(Clock::now()));
@@ -451,6 +456,18 @@ void ReplicationNode::handle_unconfirmed_slot(const proto::UnconfirmedSlot& slot
     node_->get_stream_verifier().add_unconfirmed_slot(SharedBytes(*std::move(bytes)));
 }
 
+void ReplicationNode::detect_cut_off(const SharedBytes& lease_bytes) {
+  if (services_.admission.has_grant(Clock::now())) return;
+  const Result<proto::Lease> lease = decode_log_object<proto::Lease>(lease_bytes);
+  if (!lease || lease->holder_id() == options_.protocol.writer_id ||
+      !cut_off_detector_.record_lease(Epoch{lease->epoch()}, lease->renewal_count(),
+                                      lease->is_released())) {
+    return;
+  }
+  services_.admission.record_cut_off(make_deadline(2 * options_.protocol.lease_period),
+                                     Clock::now());
+}
+
 void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
   if (!heartbeat.excludes_refill_pause()) has_reached_predecessor_ = true;
   // A heartbeat that was queued before the takeover must not restore the members of the pool.
@@ -458,6 +475,7 @@ void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
     return;
   node_->handle_heartbeat(heartbeat.next_slot(), heartbeat.server_count());
   services_.admission.set_quota(decode_quota(heartbeat), Clock::now());
+  cut_off_detector_.record_heartbeat(node_->get_log().get_state().get_epoch());
   if (services_.on_copied_lsn) services_.on_copied_lsn(Lsn{heartbeat.copied_lsn()});
   if (!heartbeat.has_membership()) return;
   std::vector<PoolMember> members;

@@ -12,6 +12,7 @@
 #include "object_store/admission_control.h"
 #include "object_store/unanswered_uploads.h"
 #include "replication/commit_log.h"
+#include "replication/cut_off_detector.h"
 #include "replication/probe_transport.h"
 #include "replication/protocol_node.h"
 #include "replication/replication_status.h"
@@ -143,6 +144,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   void handle_stream_message(const proto::StreamMessage& message);
   void handle_unconfirmed_slot(const proto::UnconfirmedSlot& slot);
   void handle_heartbeat(const proto::Heartbeat& heartbeat);
+  /// Limits this server's store reads if `lease_bytes` show that it is cut off from the primary.
+  void detect_cut_off(const SharedBytes& lease_bytes);
   proto::PositionAnswer answer_probe(const proto::PositionProbe& probe);
   void handle_answer(const std::string& address, const proto::PositionAnswer& answer);
 
@@ -154,6 +157,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::optional<ProtocolNode> node_;
   StreamPublisher publisher_;
   QuotaDivider quota_divider_{options_.request_limit};
+  CutOffDetector cut_off_detector_;
   /// The callers of `fetch_latest_lsn` that share the next pass over the log.
   std::vector<AsyncValue<Result<Lsn>>> latest_lsn_results_;
   /// Set when the previous such pass has ended.

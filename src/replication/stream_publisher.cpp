@@ -19,6 +19,10 @@ constexpr Duration kFollowerTimeout = 5s;
 /// A replica that has sent no report for this long is not chosen to stage an object.
 constexpr Duration kStagingTimeout = 1s;
 constexpr Duration kMembershipDelay = 5s;
+/// A follower counts as unreachable after this time without a report.
+constexpr Duration kMaxReportInterval = 1s;
+/// An unreachable server keeps its share of the store's request limit for this time.
+constexpr Duration kSilentServerLifetime = 2min;
 constexpr std::size_t kMaxRecentSize = 8 << 20;
 /// The memory of a recent message beyond its bytes: its queue entry and its shared string.
 constexpr std::size_t kRecentMessageOverhead = 128;
@@ -48,6 +52,29 @@ void StreamPublisher::handle_report(const std::shared_ptr<Channel>& channel,
       channel->send_shared_message(publication.message);
     }
   }
+}
+
+void StreamPublisher::remove_follower(const std::shared_ptr<Channel>& channel) {
+  if (const auto entry = followers_.extract(channel)) remember_if_silent(entry.mapped());
+}
+
+void StreamPublisher::remember_if_silent(const Follower& follower) {
+  if (Clock::now() > follower.report_time + kMaxReportInterval && !follower.report.has_backup())
+    silent_servers_[follower.report.peer_address()] = make_deadline(kSilentServerLifetime);
+}
+
+std::vector<StoreDemand> StreamPublisher::list_demands() {
+  const TimePoint now = Clock::now();
+  const StoreDemand unreachable{.is_unreachable = true};
+  std::vector<StoreDemand> demands;
+  for (const Follower& follower : followers_ | std::views::values) {
+    silent_servers_.erase(follower.report.peer_address());
+    const bool is_silent = now > follower.report_time + kMaxReportInterval;
+    demands.push_back(is_silent ? unreachable : decode_usage(follower.report).demand);
+  }
+  std::erase_if(silent_servers_, [&](const auto& entry) { return entry.second <= now; });
+  demands.insert(demands.end(), silent_servers_.size(), unreachable);
+  return demands;
 }
 
 void StreamPublisher::update_backup_time() {
@@ -172,8 +199,9 @@ void StreamPublisher::publish_message(SlotIndex index, const proto::StreamMessag
 }
 
 void StreamPublisher::update_membership() {
-  std::erase_if(followers_, [](const auto& entry) {
+  std::erase_if(followers_, [this](const auto& entry) {
     const bool is_silent = Clock::now() > entry.second.report_time + kFollowerTimeout;
+    if (is_silent) remember_if_silent(entry.second);
     if (is_silent) entry.first->close();
     return is_silent;
   });
@@ -193,14 +221,12 @@ StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, QuotaDivider& d
                                             bool excludes_refill_pause) {
   if (!membership_start_) membership_start_ = make_deadline(next_slot > 1 ? kMembershipDelay : 0s);
   update_membership();
-  std::vector<StoreDemand> demands;
-  for (const Follower& follower : followers_ | std::views::values)
-    demands.push_back(decode_usage(follower.report).demand);
+  std::vector<StoreDemand> demands = list_demands();
   demands.push_back(own_usage.demand);
   reported_activity_ += own_usage.activity;
   const std::vector<StoreQuota> quotas =
       divider.divide_limit(demands, std::exchange(reported_activity_, {}), Clock::now());
-  FENCELINE_ASSERT(quotas.size() == followers_.size() + 1);
+  FENCELINE_ASSERT(quotas.size() == demands.size());
   const bool are_members_known = Clock::now() >= *membership_start_;
   std::optional<std::uint64_t> copied_lsn;
   for (const Follower& follower : followers_ | std::views::values) {

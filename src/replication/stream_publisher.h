@@ -26,7 +26,7 @@ class StreamPublisher {
   static constexpr std::size_t kHolderCount = 3;
 
   void handle_report(const std::shared_ptr<Channel>& channel, proto::FollowerReport report);
-  void remove_follower(const std::shared_ptr<Channel>& channel) { followers_.erase(channel); }
+  void remove_follower(const std::shared_ptr<Channel>& channel);
 
   /// Disconnects the followers, which then look for the primary again.
   void close_all();
@@ -78,10 +78,16 @@ class StreamPublisher {
                            std::uint64_t min_score);
   void publish_message(SlotIndex index, const proto::StreamMessage& message,
                        std::optional<std::uint64_t> placement_hash = {});
+  /// A process that ends closes its connection. A silent one may still read the store.
+  void remember_if_silent(const Follower& follower);
+  /// Returns the demand of each follower in order, and then one for each of `silent_servers_`.
+  std::vector<StoreDemand> list_demands();
   void update_membership();
   void update_backup_time();
 
   std::map<std::shared_ptr<Channel>, Follower> followers_;
+  /// When each server that was disconnected in silence is forgotten, by its peer address.
+  std::map<std::string, TimePoint> silent_servers_;
   /// Lets a follower that reconnects continue without the store.
   std::deque<Publication> recent_messages_;
   std::size_t recent_size_ = 0;

@@ -11,6 +11,8 @@
 #include "common/metrics.h"
 #include "common/statement_memory.h"
 #include "common/time_slice.h"
+#include "object_store/statement_counts.h"
+#include "object_store/user_accounts.h"
 #include "pgwire/backend_messages.h"
 #include "pgwire/sqlstate.h"
 #include "schema/object_identifier.h"
@@ -729,6 +731,7 @@ Status QueryHandler::check_not_draining(const PreparedStatement& statement) cons
 
 void QueryHandler::append_completion(std::string_view tag) {
   retry_backoff_.record_completion(tag);
+  count_answered_statement(session_.get_identity().login_id.value_or(UserId()));
   append_notices();
   tag.empty() ? append_empty_message(output_, EmptyMessage::kEmptyQueryResponse)
               : append_command_complete(output_, tag);
@@ -763,7 +766,11 @@ Task<> QueryHandler::report_error(const Error& error) {
     if (delay > Duration::zero()) co_await sleep_for(delay);
   }
   append_notices();
-  append_error(output_, error, false);
+  Error reported = error;
+  const SessionIdentity& identity = session_.get_identity();
+  if (error.code == ErrorCode::kSerializationFailure && identity.login_id)
+    reported.message = insert_user_name(error.message, *identity.login_id, identity.user);
+  append_error(output_, reported, false);
 }
 
 }  // namespace fenceline

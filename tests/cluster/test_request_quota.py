@@ -88,6 +88,15 @@ def test_latest_reads_stay_within_the_limit(cluster):
     assert request_count <= REQUEST_LIMIT * (time.monotonic() - start_time + 1)
 
 
+def test_uploads_stay_within_the_limit(start_cluster):
+    cluster = start_cluster(*OPTIONS, replicas=0)
+    cluster.store.set_request_limit(REQUEST_LIMIT)
+    cluster.connect().execute(
+        ";".join(f"CREATE TABLE t{index} (id integer)" for index in range(2 * REQUEST_LIMIT))
+    )
+    assert cluster.store.get_statistics()["throttled"] == 0
+
+
 def test_returning_candidate_stays_within_the_limit(start_cluster):
     cluster = start_cluster(*OPTIONS, replicas=0, standbys=1)
     cluster.send_signal("candidate-2")

@@ -144,6 +144,35 @@ def test_empty_pool_refuses_no_lookup(start_cluster):
             assert result.get_value(0, 0) == b"1"
 
 
+@pytest.mark.parametrize("action", ["disconnect", "hold_before"])
+def test_misses_fail_early_in_an_outage_and_succeed_after_it(start_cluster, action):
+    cluster = start_cluster("--warm-cache=false")
+    cluster.suspend_planner()
+    writer = cluster.connect()
+    for name in ("cached", "cold"):
+        writer.execute(f"CREATE TABLE {name} (id integer PRIMARY KEY, memo text)")
+        writer.execute(
+            f"INSERT INTO {name} SELECT g, md5(g::text) FROM generate_series(1, 100000) g"
+        )
+    reader = cluster.connect_after(writer)
+    query = "SELECT id, length(memo) FROM {} WHERE id = 5"
+    assert reader.execute(query.format("cached")).fetchall() == [(5, 32)]
+
+    outage = cluster.store.add_fault(action, access_key="replica*")
+    for _ in range(2):
+        with pytest.raises(psycopg.errors.SerializationFailure, match="store is not answering"):
+            reader.execute(query.format("cold"))
+    assert reader.execute(query.format("cached")).fetchall() == [(5, 32)]
+    writer.execute("INSERT INTO cold VALUES (0, '')")
+    cluster.store.remove_fault(outage)
+
+    def read_cold_row():
+        with contextlib.suppress(psycopg.errors.SerializationFailure):
+            return reader.execute(query.format("cold")).fetchall()
+
+    assert wait_until(read_cold_row) == [(5, 32)]
+
+
 def test_join_does_not_repeat_a_read_that_timed_out(start_cluster):
     cluster = start_cluster("--warm-cache=false", "--hedge-share=0")
     writer = cluster.connect()

@@ -102,6 +102,51 @@ TEST(AdmissionController, queues_the_reads_of_the_primary_in_an_overload) {
   EXPECT_EQ(expect_ok(controller.admit_request(RequestClass::kLookup, kStartTime)), 4s);
 }
 
+TEST(AdmissionController, refuses_only_the_limited_user_and_names_it) {
+  constexpr UserId kBulkUser{7};
+  AdmissionController controller(1000);
+  controller.set_quota({.request_limit = 1000, .read_rate = 100, .user_rates = {{kBulkUser, 5}}},
+                       kStartTime);
+  expect_ok(controller.admit_request(RequestClass::kLookup, kStartTime, 0, 0, UserId{70}));
+  EXPECT_TRUE(controller.admit_hedge(kStartTime, UserId{70}));
+  EXPECT_FALSE(controller.admit_hedge(kStartTime, kBulkUser));
+  const auto refusal = controller.admit_request(RequestClass::kLookup, kStartTime, 0, 0, kBulkUser);
+  ASSERT_EQ(get_error_code(refusal), ErrorCode::kThrottled);
+  const std::string& message = refusal.error().message;
+  EXPECT_EQ(insert_user_name(message, kBulkUser, "audit"),
+            "user \"audit\" has exceeded its share of the store's request limit, quota=5.0 "
+            "requests/s on this server; retry later, read less data that is not cached, or raise "
+            "--store-request-limit");
+  EXPECT_EQ(insert_user_name(message, UserId{70}, "portal"), message);
+  expect_ok(controller.admit_request(RequestClass::kLookup, kStartTime + 200ms, 0, 0, kBulkUser));
+}
+
+TEST(AdmissionController, keeps_the_limit_of_a_user_for_15_seconds_without_a_primary) {
+  constexpr UserId kBulkUser{7};
+  AdmissionController controller(1000);
+  controller.set_quota({.request_limit = 1000, .user_rates = {{kBulkUser, 5}}}, kStartTime);
+  for (const auto& [delay, expected_count] : {std::pair{15s, 2}, {16s, 100}}) {
+    int admitted_count = 0;
+    for (int count = 0; count < 100; ++count) {
+      if (controller.admit_request(RequestClass::kLookup, kStartTime + delay, 0, 0, kBulkUser))
+        ++admitted_count;
+    }
+    EXPECT_EQ(admitted_count, expected_count);
+  }
+}
+
+TEST(AdmissionController, admits_uploads_in_order_at_the_latest_rate) {
+  AdmissionController controller(1000);
+  controller.set_quota({.request_limit = 1000, .upload_rate = 200}, kStartTime);
+  std::vector<std::uint64_t> tickets(250);
+  for (std::uint64_t& ticket : tickets) ticket = controller.queue_upload(kStartTime);
+  EXPECT_EQ(controller.get_upload_wait(tickets[149], kStartTime), 0ms);
+  EXPECT_EQ(controller.get_upload_wait(tickets[199], kStartTime), 250ms);
+  controller.set_quota({.request_limit = 1000, .upload_rate = 800}, kStartTime);
+  EXPECT_EQ(controller.get_upload_wait(tickets[249], kStartTime), 125ms);
+  EXPECT_EQ(expect_ok(controller.admit_request(RequestClass::kLog, kStartTime)), 0ms);
+}
+
 TEST(AdmissionController, counts_each_sent_request_once_and_refused_ones_as_demand) {
   AdmissionController controller(1e6);
   controller.measure_usage(kStartTime);

@@ -12,6 +12,17 @@ namespace fenceline {
 
 inline constexpr double kSimulatedLimit = 3500;
 
+/// Connections that each read one uncached row group after another. They retry a refusal at once,
+/// which the server delays as `RetryBackoff` does.
+struct BulkClient {
+  UserId user;
+  int connection_count = 250;
+  /// Statements per second that need no store.
+  double cached_statement_rate = 0;
+
+  bool operator==(const BulkClient&) const = default;
+};
+
 /// The load and the faults of one interval. Rates are per second, with Poisson arrivals.
 struct QuotaPhase {
   Duration duration = std::chrono::seconds(5);
@@ -30,6 +41,20 @@ struct QuotaPhase {
   bool has_changes = false;
   /// A primary that returns has a new QuotaDivider.
   bool has_primary = true;
+  /// The user of `lookup_rate` and `wide_lookup_rate`, and all its statements per second.
+  UserId user;
+  double statement_rate = 0;
+  std::vector<BulkClient> bulk_readers;
+  /// The uploads that the primary always has in progress.
+  int upload_count = 0;
+  /// The last replicas, which exchange no messages with the primary. They get `cut_lookup_rate`
+  /// instead of `lookup_rate`, and each sees a renewal of the lease after 1.9 to 3.3 s.
+  std::size_t cut_replica_count = 0;
+  double cut_lookup_rate = 0;
+  /// What the store really allows.
+  double store_limit = kSimulatedLimit;
+  /// The share of the requests that the store throttles at any rate.
+  double random_throttled_share = 0;
 };
 
 /// The requests per second of one phase.
@@ -46,6 +71,11 @@ struct QuotaOutcome {
   /// Of all classes, by the store's response.
   double answered = 0;
   double throttled = 0;
+  /// The answered reads of each of `bulk_readers`, and of the replicas that are cut off. The other
+  /// fields for lookups and hedges omit them.
+  std::vector<double> bulk_reads;
+  double cut_lookups = 0;
+  double uploads = 0;
 };
 
 std::vector<QuotaOutcome> simulate_quota(std::size_t replica_count,

@@ -96,13 +96,15 @@ proto::FollowerReport draw_report() {
   report.set_replay_lsn(draw_integer<std::uint64_t>());
   report.set_oldest_pinned_lsn(draw_integer<std::uint64_t>());
   const auto draw_rate = [] { return draw_integer(100'000) / 7.0; };
-  const StoreUsage usage{
-      {draw_rate(),
-       draw_rate(),
-       draw_rate(),
-       {draw_rate(), draw_rate(), draw_rate(), draw_rate()},
-       draw_rate()},
-      {draw_rate(), draw_rate(), draw_rate(), draw_boolean(), draw_boolean(), draw_boolean()}};
+  const StoreUsage usage{{draw_rate(),
+                          draw_rate(),
+                          draw_rate(),
+                          {draw_rate(), draw_rate(), draw_rate(), draw_rate()},
+                          draw_rate(),
+                          {{UserId{draw_integer<std::uint32_t>()}, draw_rate(), draw_rate(),
+                            draw_rate(), draw_boolean()}}},
+                         {draw_rate(), draw_rate(), draw_rate(), draw_boolean(), draw_boolean(),
+                          draw_boolean(), draw_rate()}};
   encode_usage(usage, report);
   RC_ASSERT(decode_usage(report) == usage);
   // A quota would depend on the time in which the activity was reported.
