@@ -15,8 +15,6 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-/// Reading the CPU clock is a system call, so one reading covers the handlers of this period.
-constexpr Duration kMinSamplePeriod = std::chrono::microseconds(200);
 constexpr Duration kMinLongHandlerTime = std::chrono::milliseconds(1);
 
 struct IoThreadState {
@@ -91,6 +89,7 @@ void run_with_time_slices(asio::io_context& context) {
   IoThreadState state;
   io_thread = &state;
   TimePoint sample_time = Clock::now();
+  TimePoint iteration_start_time = sample_time;
   Duration cpu_time = read_thread_cpu_time();
   while (!context.stopped()) {
     const Deadline deadline = deadlines.get_first_deadline();
@@ -99,11 +98,13 @@ void run_with_time_slices(asio::io_context& context) {
     state.has_yielded = false;
     const TimePoint now = Clock::now();
     deadlines.expire_timers(now);
-    if (now < sample_time + kMinSamplePeriod) continue;
-    sample_time = now;
+    const Duration iteration_time = now - std::exchange(iteration_start_time, now);
+    // Reading the CPU clock is a system call, so one reading covers several short iterations.
+    if (now <= sample_time + kMinLongHandlerTime) continue;
+    const Duration earlier_time = now - std::exchange(sample_time, now) - iteration_time;
     const Duration previous_cpu_time = std::exchange(cpu_time, read_thread_cpu_time());
-    if (cpu_time - previous_cpu_time > kMinLongHandlerTime)
-      metrics.record_handler(cpu_time - previous_cpu_time);
+    if (cpu_time - previous_cpu_time - earlier_time > kMinLongHandlerTime)
+      metrics.record_handler(std::min(cpu_time - previous_cpu_time, iteration_time));
   }
   io_thread = nullptr;
 }

@@ -9,6 +9,7 @@
 
 #include "common/assertion.h"
 #include "common/byte_order.h"
+#include "rpc/persistent_read.h"
 
 namespace fenceline {
 namespace {
@@ -17,18 +18,26 @@ using namespace std::chrono_literals;
 
 /// A client's first byte. Raise it in each release that changes a message. Releases 1 and 2 send a
 /// `PeerService` in its place, so it must stay below 'A'.
-constexpr char kProtocolVersion = 4;
+constexpr char kProtocolVersion = 5;
 constexpr Duration kWarningInterval = 10s;
 constexpr std::size_t kMaxQueuedSize = std::size_t{128} << 20;
 constexpr Duration kHandshakeTimeout = 3s;
 /// Ends a connection whose data stays unacknowledged. Otherwise, after a network partition, it
 /// would stay silent until the next retransmission, which may be two minutes away.
 constexpr unsigned int kDeliveryTimeoutMs = 10'000;
+/// Let that timeout end an idle connection too, but only after several probes are lost.
+constexpr int kKeepAliveIdleSeconds = 5;
+constexpr int kKeepAliveIntervalSeconds = 1;
 
 void configure_socket(TcpSocket& socket) {
   socket.set_option(asio::ip::tcp::no_delay(true));
   setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kDeliveryTimeoutMs,
              sizeof(kDeliveryTimeoutMs));
+  socket.set_option(asio::socket_base::keep_alive(true));
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, &kKeepAliveIdleSeconds,
+             sizeof(kKeepAliveIdleSeconds));
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_KEEPINTVL, &kKeepAliveIntervalSeconds,
+             sizeof(kKeepAliveIntervalSeconds));
 }
 
 /// A refused peer reconnects several times a second, so the warnings are rate-limited.
@@ -226,13 +235,14 @@ Task<> TlsChannel::read_messages(const std::function<void(std::string_view)>& on
     FENCELINE_ASSERT(has_writer_);
     has_writer_ = false;
   }
-  while (!is_closed_ && input_.size() <= kMaxQueuedSize) {
+  dispatch_messages(on_message);
+  const auto handle_input = [&](std::size_t size) {
+    if (!decrypt_input(size) || input_.size() > kMaxQueuedSize) return false;
     dispatch_messages(on_message);
-    boost::system::error_code error;
-    const std::size_t size = co_await socket_.async_read_some(
-        asio::buffer(read_buffer_.get(), kChunkSize), asio::redirect_error(error));
-    if (error || !decrypt_input(size)) break;
-  }
+    return !is_closed_;
+  };
+  if (!is_closed_)
+    co_await read_persistently(socket_, std::span(read_buffer_.get(), kChunkSize), handle_input);
   close();
 }
 

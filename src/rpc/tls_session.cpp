@@ -60,8 +60,8 @@ const BIO_METHOD* TlsSession::get_buffer_method() {
   return method;
 }
 
-TlsSession::TlsSession(const TlsContext& context, Role role)
-    : handle_(SSL_new(context.handle_.get()), SSL_free) {
+TlsSession::TlsSession(const TlsContext& context, Role role, std::uint64_t max_records_per_key)
+    : max_records_per_key_(max_records_per_key), handle_(SSL_new(context.handle_.get()), SSL_free) {
   BIO* buffer = BIO_new(get_buffer_method());
   BIO_set_data(buffer, this);
   BIO_set_init(buffer, 1);
@@ -94,6 +94,11 @@ bool TlsSession::decrypt_bytes(std::string_view ciphertext, std::string& plainte
 }
 
 bool TlsSession::encrypt_bytes(std::string_view plaintext) {
+  if (record_count_ >= max_records_per_key_) {
+    if (SSL_key_update(handle_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return false;
+    record_count_ = 0;
+  }
+  record_count_ += (plaintext.size() + SSL3_RT_MAX_PLAIN_LENGTH - 1) / SSL3_RT_MAX_PLAIN_LENGTH;
   std::size_t written_size = 0;
   return SSL_write_ex(handle_.get(), plaintext.data(), plaintext.size(), &written_size) == 1;
 }

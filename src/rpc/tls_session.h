@@ -2,6 +2,7 @@
 
 #include <openssl/bio.h>
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -28,8 +29,13 @@ class TlsSession {
  public:
   enum class Role { kClient, kServer };
 
-  /// `context` must outlive the handshake. A client's first message is in the output at once.
-  TlsSession(const TlsContext& context, Role role);
+  /// RFC 8446, 5.5, allows about 24 million records for one key of AES-GCM.
+  static constexpr std::uint64_t kMaxRecordsPerKey = 1 << 23;
+
+  /// `context` must outlive the handshake. A client's first message is in the output at once. The
+  /// sending key is renewed once it has encrypted `max_records_per_key` records.
+  TlsSession(const TlsContext& context, Role role,
+             std::uint64_t max_records_per_key = kMaxRecordsPerKey);
   TlsSession(TlsSession&&) = delete;
 
   bool is_established() const;
@@ -46,6 +52,8 @@ class TlsSession {
  private:
   static const BIO_METHOD* get_buffer_method();
 
+  const std::uint64_t max_records_per_key_;
+  std::uint64_t record_count_ = 0;
   std::string_view input_;
   std::string output_;
   std::unique_ptr<SSL, void (*)(SSL*)> handle_;

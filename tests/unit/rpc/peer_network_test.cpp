@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <filesystem>
 #include <future>
 #include <mutex>
 
@@ -194,12 +195,13 @@ TEST_F(PeerNetworkTest, refuses_other_protocol_versions) {
     socket.shutdown(TcpSocket::shutdown_send, end_of_stream);
     asio::read(socket, asio::dynamic_buffer(input), end_of_stream);
   };
-  // The preambles of releases 2 and 3, and of a later release.
+  // The preambles of releases 2 to 4, and of a later release.
   send_preamble("F");
   send_preamble("\3F");
-  send_preamble("\5F");
-  EXPECT_EQ(accept_count_, 0);
   send_preamble("\4F");
+  send_preamble("\6F");
+  EXPECT_EQ(accept_count_, 0);
+  send_preamble("\5F");
   EXPECT_EQ(accept_count_, 1);
 }
 
@@ -230,6 +232,27 @@ TEST_F(PeerNetworkTest, delivers_no_message_after_one_that_overflowed_queue) {
     channel->send_message("third");
   });
   EXPECT_EQ(server_receiver_.wait_for_close(), Messages{"first"});
+}
+
+TEST_F(PeerNetworkTest, probes_an_idle_outgoing_connection) {
+  connect()->send_message("request");
+  client_receiver_.wait_for_messages(1);
+  int connection_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    sockaddr_in peer{};
+    socklen_t size = sizeof(peer);
+    if (getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &size) != 0 ||
+        peer.sin_family != AF_INET || ntohs(peer.sin_port) != address_.port) {
+      continue;
+    }
+    int has_keepalive = 0;
+    size = sizeof(has_keepalive);
+    getsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &has_keepalive, &size);
+    EXPECT_EQ(has_keepalive, 1);
+    ++connection_count;
+  }
+  EXPECT_EQ(connection_count, 1);
 }
 
 TEST_F(PeerNetworkTest, reports_address_in_use) {
