@@ -20,13 +20,13 @@ constexpr std::uint64_t kMinDirectCapacityRatio = 4;
 
 }  // namespace
 
-PieceReadMode select_read_mode(std::filesystem::path directory, std::uint64_t capacity) {
+PieceReadMode select_read_mode(std::filesystem::path directory, std::uint64_t capacity,
+                               std::uint64_t memory_size) {
   struct statfs file_system{};
   directory = "." / directory;
   while (statfs(directory.c_str(), &file_system) != 0 && directory.has_relative_path())
     directory = directory.parent_path();
   if (file_system.f_type == TMPFS_MAGIC) return PieceReadMode::kMemory;
-  const auto memory_size = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * getpagesize());
   return capacity / kMinDirectCapacityRatio > memory_size && can_create_ring()
              ? PieceReadMode::kDirect
              : PieceReadMode::kBuffered;

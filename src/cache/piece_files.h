@@ -8,6 +8,7 @@
 #include "cache/piece_id.h"
 #include "common/clock.h"
 #include "common/file.h"
+#include "common/resource_limits.h"
 
 namespace fenceline {
 
@@ -21,9 +22,10 @@ enum class PieceReadMode : std::uint8_t {
   kDirect,
 };
 
-/// Returns kDirect only if `capacity` is so far above the machine's memory that the page cache
+/// Returns kDirect only if `capacity` is so far above `memory_size` that the page cache
 /// would rarely hit. `directory` need not exist.
-PieceReadMode select_read_mode(std::filesystem::path directory, std::uint64_t capacity);
+PieceReadMode select_read_mode(std::filesystem::path directory, std::uint64_t capacity,
+                               std::uint64_t memory_size = read_memory_capacity());
 
 /// Keeps the files of recently read pieces open, with a sixteenth of the process's descriptors at
 /// most. Thread-safe; does not block.

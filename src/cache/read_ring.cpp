@@ -1,6 +1,7 @@
 #include "cache/read_ring.h"
 
 #include <liburing.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <map>
@@ -13,6 +14,8 @@ namespace {
 
 constexpr std::uint64_t kAlignment = 4096;
 constexpr unsigned kMaxReadCount = 256;
+/// That of an entry whose submission has failed.
+constexpr std::uint64_t kWithdrawnReadId = 0;
 
 /// Invariant: the buffer of a read lives until the kernel has completed that read, even if the loop
 /// stops and destroys the task that waits for it. Thread-safe.
@@ -34,7 +37,9 @@ class ReadRing final : public asio::execution_context::service {
     const std::uint64_t size =
         (skipped_size + range.length + kAlignment - 1) / kAlignment * kAlignment;
     const std::scoped_lock lock(mutex_);
-    if (!has_ring_ || has_failed_ || reads_.size() == kMaxReadCount) return std::nullopt;
+    if (!has_ring_ || reads_.size() == kMaxReadCount) return std::nullopt;
+    // Withdrawn entries can fill the queue.
+    if (io_uring_sq_space_left(&ring_) == 0 && !submit_entries()) return std::nullopt;
     if (!descriptor_) descriptor_.emplace(executor, ring_.ring_fd);
     Read prepared{std::move(file), std::string(size + kAlignment, '\0'), skipped_size,
                   range.length};
@@ -43,9 +48,10 @@ class ReadRing final : public asio::execution_context::service {
     io_uring_prep_read(entry, read.file->get_descriptor(), &read.buffer[read.get_aligned_offset()],
                        static_cast<unsigned>(size), range.offset - skipped_size);
     io_uring_sqe_set_data64(entry, last_read_id_);
-    if (io_uring_submit(&ring_) != 1) {
-      // The entry is still queued, so a further submission would start it.
-      has_failed_ = true;
+    if (!submit_entries()) {
+      // The entry is still queued, and the next submission starts it.
+      io_uring_prep_nop(entry);
+      io_uring_sqe_set_data64(entry, kWithdrawnReadId);
       reads_.erase(last_read_id_);
       return std::nullopt;
     }
@@ -66,6 +72,17 @@ class ReadRing final : public asio::execution_context::service {
     Completion completion;
   };
 
+  /// Returns whether the kernel has taken all queued entries.
+  bool submit_entries() {
+    const int result = io_uring_submit(&ring_);
+    if (io_uring_sq_ready(&ring_) == 0) return true;
+    if (!std::exchange(has_logged_failure_, true)) {
+      spdlog::warn("io_uring_enter failed with result={}; each read that it refuses uses a thread",
+                   result);
+    }
+    return false;
+  }
+
   void wait_for_completions() {
     descriptor_->async_wait(asio::posix::descriptor_base::wait_read,
                             [this](const boost::system::error_code&) { complete_reads(); });
@@ -76,6 +93,7 @@ class ReadRing final : public asio::execution_context::service {
     for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(&ring_, &entry) == 0;
          io_uring_cqe_seen(&ring_, entry)) {
       const auto node = reads_.extract(io_uring_cqe_get_data64(entry));
+      if (node.empty()) continue;
       Read& read = node.mapped();
       const std::size_t offset = read.get_aligned_offset() + read.skipped_size;
       std::optional<SharedBytes> bytes;
@@ -99,11 +117,11 @@ class ReadRing final : public asio::execution_context::service {
   io_uring ring_{};
   const bool has_ring_;
   std::mutex mutex_;
-  bool has_failed_ = false;
+  bool has_logged_failure_ = false;
   /// Is awaited exactly while `reads_` is not empty. Does not own the ring's descriptor.
   std::optional<asio::posix::stream_descriptor> descriptor_;
   std::map<std::uint64_t, Read> reads_;
-  std::uint64_t last_read_id_ = 0;
+  std::uint64_t last_read_id_ = kWithdrawnReadId;
 };
 
 }  // namespace

@@ -74,6 +74,11 @@ class S3Store final : public ObjectStore {
         fmt::format("Range: bytes={}-{}", range.offset, range.offset + range.length - 1));
     CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(request, key));
     if (response.body.size() != range.length) {
+      // The object may be shorter, but a proxy may also have replaced or cut the response.
+      request.needs_new_connection = true;
+      CO_ASSIGN_OR_RETURN(response, co_await send_request(request, key));
+    }
+    if (response.body.size() != range.length) {
       co_return make_error(ErrorCode::kOutOfRange, "GET {} at offset={} gave size={}, expected {}",
                            key, range.offset, response.body.size(), range.length);
     }

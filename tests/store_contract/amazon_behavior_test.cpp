@@ -48,6 +48,16 @@ class MockedStore : public testing::Test, protected BlockingStoreClient {
   std::optional<MockStore> mock_;
 };
 
+TEST_F(MockedStore, repeats_a_ranged_read_whose_response_has_the_wrong_size) {
+  start_mock(1, [](MockExchange& exchange) {
+    return exchange.send_response(206,
+                                  exchange.request_index == 0 ? "<html>Blocked</html>" : "1234");
+  });
+  EXPECT_EQ(expect_ok(run_task(store_->read_range("key", {0, 4}, make_options()))).get_view(),
+            "1234");
+  EXPECT_EQ(count_connections(), 2);
+}
+
 using StoreAddressing = MockedStore;
 
 TEST_F(StoreAddressing, spreads_requests_and_reuses_connections) {

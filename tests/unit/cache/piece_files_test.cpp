@@ -81,6 +81,40 @@ TEST_P(PieceFilesTest, reads_where_io_uring_or_direct_access_is_refused) {
   }
 }
 
+TEST_P(PieceFilesTest, uses_the_ring_again_after_failed_submissions) {
+  const std::shared_ptr<const File> file = store_.open_piece(piece_);
+  if (!file || !can_create_ring()) GTEST_SKIP() << "the kernel refuses openat2 or io_uring";
+  asio::io_context context;
+  const auto read_range = [&] {
+    const auto read = [](Task<std::optional<SharedBytes>> task,
+                         std::optional<SharedBytes>& bytes) -> Task<> {
+      bytes = co_await std::move(task);
+    };
+    std::optional<SharedBytes> bytes;
+    spawn_task(context.get_executor(), read(read_through_ring(file, {0, 100}), bytes));
+    context.restart();
+    context.run();
+    return bytes;
+  };
+  // The second count is more than a ring holds.
+  for (const int failure_count : {1, 300}) {
+    std::jthread([&] {
+      if (!refuse_system_call(SYS_io_uring_enter, EAGAIN))
+        GTEST_SKIP() << "the kernel refuses seccomp filters";
+      for (int count = 0; count < failure_count; ++count) EXPECT_FALSE(read_range());
+    }).join();
+    EXPECT_EQ(read_range(), object_.bytes.slice(0, 100));
+  }
+}
+
+TEST(PieceReadMode, depends_on_the_memory_that_the_process_may_use) {
+  const std::uint64_t capacity = 1 << 30;
+  // Any file system but tmpfs will do.
+  EXPECT_EQ(select_read_mode("/proc", capacity, capacity), PieceReadMode::kBuffered);
+  EXPECT_EQ(select_read_mode("/proc", capacity, capacity / 8),
+            can_create_ring() ? PieceReadMode::kDirect : PieceReadMode::kBuffered);
+}
+
 TEST_P(PieceFilesTest, reports_a_truncated_piece_as_lost_and_closes_its_file) {
   const std::weak_ptr<const File> file = store_.open_piece(piece_);
   std::filesystem::resize_file(
