@@ -21,6 +21,7 @@ RUN_COUNTS = {
     "packed_page": 50_000,
     "pattern": 20_000,
     "peer_message": 30_000,
+    "peer_request": 30_000,
     "proxy": 50_000,
     "query": 30_000,
     "statement": 50_000,

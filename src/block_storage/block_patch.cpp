@@ -105,8 +105,9 @@ Task<Status> read_input_groups(CacheReader cache, const Block& block, const File
   Extent source = block.row_groups[ordinals.front()].extent;
   if (ordinals.size() > 1) source = block.get_file(block.get_file_index(source)).get_extent();
   LocalReader& reader = cache->get_local_reader();
-  auto read = file.is_prefetched ? reader.read_extent(source, {request_class})
-                                 : reader.read_uncached(source, request_class);
+  const ReadContext context = cache.make_context({request_class});
+  auto read = file.is_prefetched ? reader.read_extent(source, context)
+                                 : reader.read_uncached(source, context);
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await cache.await_read(std::move(read)));
   for (const std::size_t ordinal : ordinals) {
     const Extent& extent = block.row_groups[ordinal].extent;
@@ -245,7 +246,8 @@ Task<Result<PatchInput>> read_patch_input(CacheReader cache, const Block& block,
     for (const std::size_t ordinal : file.ordinals) reads.push_back({{ordinal}});
     if (file.is_prefetched) {
       const Extent extent = block.get_file(static_cast<std::size_t>(index)).get_extent();
-      start_in_background(executor, reader.read_extent(extent, {request_class}));
+      start_in_background(executor,
+                          reader.read_extent(extent, cache.make_context({request_class})));
     }
   }
   const auto start_read = [&](std::size_t index) {

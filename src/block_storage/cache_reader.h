@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "cache/chunk_reads.h"
@@ -11,12 +12,13 @@ namespace fenceline {
 /// Returns the error that a statement reports for a failed read.
 Error make_retryable_error(const Error& cause);
 
-/// A foreground request that any server can answer.
+/// A request of a lookup that any server can answer.
 struct OwnerRequest {
   Placement placement;
-  PeerRequest message;
-  /// The handler of `message` on this server.
-  Task<Result<SharedBytes>> (*evaluate)(ObjectCache&, std::string, RequestOptions) = nullptr;
+  PeerRequestKind kind = PeerRequestKind::kFragment;
+  std::string body;
+  /// The handler of `kind` on this server.
+  PeerAnswer (*evaluate)(ObjectCache&, std::string, ReadContext) = nullptr;
   /// If false, this server evaluates it in any case.
   bool may_ask_peer = true;
 };
@@ -35,6 +37,10 @@ class CacheReader {
   // NOLINTNEXTLINE(google-explicit-constructor)
   CacheReader(ObjectCache& cache, const Interruption* interruption = nullptr)
       : cache_(&cache), interruption_(interruption) {}
+  /// For reads that nothing interrupts, and that can outlive their statement. They get the user and
+  /// the account of `origin`, and end at its deadline.
+  CacheReader(ObjectCache& cache, ReadContext origin)
+      : cache_(&cache), origin_(std::move(origin)) {}
 
   /// For the cache's methods that do not wait, and for reads that outlive the statement.
   ObjectCache& operator*() const { return *cache_; }
@@ -42,8 +48,13 @@ class CacheReader {
 
   const Interruption* find_interruption() const { return interruption_; }
 
+  /// Adds the user and the account of the statement to `options`. The reads below do
+  /// that themselves.
+  ReadContext make_context(RequestOptions options) const;
+
   Task<Result<SharedBytes>> read_extent(const Extent& extent, RequestOptions options) const {
-    return await_read(cache_->read_extent(extent, get_default_placement(extent), options));
+    return await_read(cache_->read_extent(extent, get_default_placement(extent),
+                                          make_context(std::move(options))));
   }
   /// See `read_row_group_pages`.
   Task<Result<RowGroupPages>> read_pages(ChunkRead read, Placement placement,
@@ -52,18 +63,19 @@ class CacheReader {
   /// Reads a whole object that is about to be replaced, without caching it.
   Task<Result<SharedBytes>> read_uncached(const ObjectReference& object,
                                           RequestOptions options) const {
-    return await_read(
-        cache_->get_local_reader().read_uncached(object.get_extent(), options.request_class));
+    return await_read(cache_->get_local_reader().read_uncached(object.get_extent(),
+                                                               make_context(std::move(options))));
   }
 
   /// Returns the decoded form of `extent`. `decode` maps its bytes to a Result<T>.
   template <typename T, typename Decode>
   Task<Result<std::shared_ptr<const T>>> load_decoded(Extent extent, RequestOptions options,
                                                       Decode decode) const {
-    return decode_extent<T>(*this, extent, options, std::move(decode));
+    return decode_extent<T>(*this, extent, std::move(options), std::move(decode));
   }
 
   /// Evaluates `request` here if this server is its owner, or if the owner gives no usable answer.
+  /// An interruption cancels the request.
   Task<Result<OwnerAnswer>> ask_owner(OwnerRequest request) const {
     return await_owner(*this, std::move(request));
   }
@@ -85,7 +97,9 @@ class CacheReader {
   }
 
   ObjectCache* cache_;
-  const Interruption* interruption_;
+  /// At most one of these two is set.
+  const Interruption* interruption_ = nullptr;
+  std::optional<ReadContext> origin_;
 };
 
 }  // namespace fenceline

@@ -16,7 +16,7 @@ Task<Result<SharedBytes>> request_section(ObjectCache& cache, Extent manifest, K
   LocalReader& reader = cache.get_local_reader();
   PeerReply blocks;
   if (!reader.find_extent(manifest) && !reader.has_on_disk(manifest)) {
-    PeerRequest request{PeerRequestKind::kSection, options.request_class};
+    PeerRequest request{PeerRequestKind::kSection, options};
     append_sized_bytes(request.body, encode_extent_request(manifest));
     request.body += encode_section_bounds(bounds);
     const Placement placement = get_default_placement(manifest);
@@ -71,8 +71,8 @@ Task<Result<SharedBytes>> fetch_manifest_section(ObjectCache& cache, Extent mani
   const Extent key{manifest.object, manifest.offset, 0,
                    make_derived_piece_id(manifest, encode_section_bounds(bounds)).fingerprint};
   return cache.get_peer_reads().join_read(
-      key, options,
-      std::bind_front(request_section, std::ref(cache), manifest, std::move(bounds), options));
+      key, std::move(options),
+      std::bind_front(request_section, std::ref(cache), manifest, std::move(bounds)));
 }
 
 Task<Result<SharedBytes>> answer_section_request(LocalReader& reader, std::string body,
@@ -99,10 +99,13 @@ Task<Result<std::shared_ptr<const Manifest>>> load_manifest_section(CacheReader 
   const std::string parameter = encode_section_bounds(bounds);
   if (auto cached = cache->get_memory().find_derived<Manifest>(extent, parameter)) co_return cached;
   const PieceId piece = make_derived_piece_id(extent, parameter);
+  const ReadContext context = cache.make_context({RequestClass::kMetadata});
+  const TimePoint start_time = Clock::now();
   std::optional<SharedBytes> encoded = co_await cache->get_local_reader().read_derived(piece);
-  if (!encoded) {
-    const RequestOptions options{RequestClass::kMetadata};
-    Task<Result<SharedBytes>> fetching = fetch_manifest_section(*cache, extent, bounds, options);
+  if (encoded) {
+    context.record_wait(WaitReason::kDisk, start_time);
+  } else {
+    Task<Result<SharedBytes>> fetching = fetch_manifest_section(*cache, extent, bounds, context);
     CO_ASSIGN_OR_RETURN(encoded, co_await cache.await_read(std::move(fetching)));
     if (auto cached = cache->get_memory().find_derived<Manifest>(extent, parameter))
       co_return cached;

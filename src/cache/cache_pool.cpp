@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cache/peer_codec.h"
 #include "cache/rendezvous_hashing.h"
 #include "common/assertion.h"
 #include "common/checksum.h"
@@ -12,7 +13,7 @@
 namespace fenceline {
 namespace {
 
-/// A waiting request checks this often whether its owner has reported a stall.
+/// A waiting request checks this often whether it is abandoned, or its owner has reported a stall.
 constexpr Duration kStallCheckInterval = std::chrono::milliseconds(20);
 
 bool has_result(const PeerReply& reply) { return reply && *reply; }
@@ -28,36 +29,85 @@ bool is_member_loading(const CachePool& pool, const PeerClient* client, TimePoin
 
 }  // namespace
 
-/// The attempts of one request. The first result wins, and the other attempt runs to its end.
+/// The attempts of one request, of which the first result wins. Used by one task.
 class CachePool::Race {
  public:
   struct Outcome {
     PeerReply reply;
-    bool is_from_hedge = false;
+    bool is_from_first = false;
   };
 
-  static void start_attempt(const Executor& executor, std::shared_ptr<Race> race,
-                            Task<PeerReply> attempt, bool is_hedge) {
-    ++race->running_count_;
-    spawn_task(executor, run_attempt(std::move(race), std::move(attempt), is_hedge));
+  Race(const CachePool& pool, Executor executor, const PeerRequest& request, Deadline deadline)
+      : pool_(pool), executor_(std::move(executor)), request_(request), deadline_(deadline) {}
+
+  /// `member` may be this server if it can evaluate the request. `pending` is set if it is sent.
+  void start_attempt(const Member& member, std::optional<PeerClient::PendingRequest> pending = {}) {
+    PeerRequest request = request_;
+    if (attempt_count_ > 0) --request.context.spare_attempt_count;
+    request.context.deadline = std::min(request.context.deadline, deadline_);
+    Task<PeerReply> attempt;
+    if (member.client) {
+      if (!pending) pending = member.client->start_request(request);
+      sent_requests_.emplace_back(member.client, *pending);
+      attempt = pool_.await_reply(member.client, *std::move(pending), request_.context, deadline_);
+    } else {
+      request.context.account = local_account_ = std::make_shared<ReadAccount>();
+      attempt = pool_.evaluate_request(std::move(request), request_.context);
+    }
+    ++state_->running_count;
+    spawn_task(executor_, run_attempt(state_, std::move(attempt), attempt_count_++ == 0));
   }
 
-  /// Set to the first result, or else to the reply of the last attempt that ends.
-  AsyncValue<Outcome> outcome;
+  /// Returns the first result, or else the reply of the last attempt that ends, or an empty reply
+  /// if the request is abandoned. Then cancels the other attempts. Returns nothing after
+  /// `kStallCheckInterval`.
+  Task<std::optional<Outcome>> poll_outcome() {
+    std::optional<Outcome> outcome;
+    if (request_.context.is_abandoned()) {
+      outcome.emplace();
+    } else {
+      outcome = co_await state_->outcome.wait_until(make_deadline(kStallCheckInterval));
+    }
+    if (outcome) cancel_attempts();
+    co_return outcome;
+  }
+
+  bool has_outcome() const { return state_->outcome.is_set() || request_.context.is_abandoned(); }
+
+  /// Each attempt still awaits its reply, because only that detects a silent peer.
+  void cancel_attempts() {
+    for (const auto& [client, pending] : sent_requests_) client->cancel_request(pending);
+    if (local_account_) local_account_->abandon();
+  }
+
+  /// Forgets the outcome, so that a further attempt can follow those that have failed.
+  void reset_outcome() { state_ = std::make_shared<State>(); }
 
  private:
-  static Task<> run_attempt(std::shared_ptr<Race> race, Task<PeerReply> attempt, bool is_hedge) {
+  struct State {
+    AsyncValue<Outcome> outcome;
+    std::atomic<int> running_count = 0;
+  };
+
+  static Task<> run_attempt(std::shared_ptr<State> state, Task<PeerReply> attempt, bool is_first) {
     PeerReply reply;
     try {
       reply = co_await std::move(attempt);
     } catch (...) {
       reply.emplace(translate_current_exception());
     }
-    if (has_result(reply) || --race->running_count_ == 0)
-      race->outcome.set({std::move(reply), is_hedge});
+    if (has_result(reply) || --state->running_count == 0)
+      state->outcome.set({std::move(reply), is_first});
   }
 
-  std::atomic<int> running_count_ = 0;
+  const CachePool& pool_;
+  const Executor executor_;
+  const PeerRequest& request_;
+  const Deadline deadline_;
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+  std::size_t attempt_count_ = 0;
+  std::vector<std::pair<std::shared_ptr<PeerClient>, PeerClient::PendingRequest>> sent_requests_;
+  std::shared_ptr<ReadAccount> local_account_;
 };
 
 CachePool::CachePool(ChannelNetwork* network, const PeerTimeouts& timeouts,
@@ -110,7 +160,7 @@ std::shared_ptr<const ResidencyPlan> CachePool::get_plan() const {
 }
 
 Task<PeerReply> CachePool::ask_owner(Placement placement, PeerRequest request) const {
-  const bool is_foreground = !is_background(request.request_class);
+  const bool is_foreground = !is_background(request.context.request_class);
   if (auto call = is_foreground ? start_call(placement, request) : std::nullopt)
     co_return co_await finish_call(*std::move(call), placement, request);
   const Member first = choose_member(placement);
@@ -120,9 +170,7 @@ Task<PeerReply> CachePool::ask_owner(Placement placement, PeerRequest request) c
       (!is_plain_read || !is_foreground || !can_evaluate(request) || !is_stalled())) {
     co_return std::nullopt;
   }
-  const Deadline deadline = make_deadline(timeouts_.request_timeout);
-  Task<PeerReply> attempt = send_request(first, request, deadline);
-  co_return co_await race_owners(first, std::move(attempt), placement, request, deadline);
+  co_return co_await race_owners(first, std::nullopt, placement, request);
 }
 
 auto CachePool::start_call(const Placement& placement, const PeerRequest& request) const
@@ -138,8 +186,12 @@ auto CachePool::start_call(const Placement& placement, const PeerRequest& reques
 
 std::optional<SharedBytes> CachePool::accept_reply(const OwnerCall& call,
                                                    const Placement& placement,
+                                                   const PeerRequest& request,
                                                    const SharedBytes& reply) const {
-  PeerReply decoded = call.owner.client->decode_reply(call.pending, reply);
+  // `finish_call` decodes any other reply, whose costs must count only once.
+  const std::optional<ReplyHeader> header = decode_reply_header(reply.get_view());
+  if (!header || header->outcome != PeerOutcome::kResult) return std::nullopt;
+  PeerReply decoded = call.owner.client->decode_reply(call.pending, request.context, reply);
   if (!has_result(decoded)) return std::nullopt;
   call.owner.client->record_timely_reply();
   const std::scoped_lock lock(mutex_);
@@ -150,45 +202,55 @@ std::optional<SharedBytes> CachePool::accept_reply(const OwnerCall& call,
 Task<PeerReply> CachePool::finish_call(OwnerCall call, const Placement& placement,
                                        const PeerRequest& request) const {
   const std::optional<SharedBytes> reply = co_await call.pending.reply.wait_until(call.hedge_time);
-  if (auto result = reply ? accept_reply(call, placement, *reply) : std::nullopt)
+  if (auto result = reply ? accept_reply(call, placement, request, *reply) : std::nullopt)
     co_return *std::move(result);
-  const Deadline deadline = call.pending.start_time + timeouts_.request_timeout;
-  Task<PeerReply> attempt = PeerClient::finish_request(call.owner.client, call.pending, deadline);
-  co_return co_await race_owners(call.owner, std::move(attempt), placement, request, deadline);
+  co_return co_await race_owners(call.owner, std::move(call.pending), placement, request);
 }
 
-Task<PeerReply> CachePool::race_owners(Member first, Task<PeerReply> attempt,
-                                       const Placement& placement, const PeerRequest& request,
-                                       Deadline deadline) const {
+Task<PeerReply> CachePool::race_owners(Member first,
+                                       std::optional<PeerClient::PendingRequest> pending,
+                                       const Placement& placement,
+                                       const PeerRequest& request) const {
   static auto& win_count = get_counter("fenceline_cache_hedge_wins_total",
                                        "Requests that their second owner answered first");
   const Executor executor = co_await asio::this_coro::executor;
-  const auto race = std::make_shared<Race>();
-  Race::start_attempt(executor, race, std::move(attempt), false);
+  const Deadline deadline =
+      (pending ? pending->start_time : Clock::now()) + timeouts_.request_timeout;
+  const bool has_spare_attempt = request.context.spare_attempt_count > 0;
+  Race race(*this, executor, request, deadline);
+  race.start_attempt(first, std::move(pending));
   std::optional<Race::Outcome> outcome;
   std::optional<Member> second;
   while (!outcome) {
-    if (!race->outcome.is_set()) second = admit_hedge(first, placement, request);
-    if (second) Race::start_attempt(executor, race, send_request(*second, request, deadline), true);
-    outcome = co_await race->outcome.wait_until(second ? kNoDeadline
-                                                       : make_deadline(kStallCheckInterval));
+    if (!second && has_spare_attempt && !race.has_outcome()) {
+      second = admit_hedge(first, placement, request);
+      if (second) race.start_attempt(*second);
+    }
+    outcome = co_await race.poll_outcome();
   }
   if (has_result(outcome->reply)) {
-    if (outcome->is_from_hedge) win_count.Increment();
-    if (!first.client || is_background(request.request_class) || !has_several_copies(placement))
+    if (!outcome->is_from_first) win_count.Increment();
+    if (!first.client || is_background(request.context.request_class) ||
+        !has_several_copies(placement))
       co_return std::move(outcome->reply);
-    if (outcome->is_from_hedge) first.client->record_lost_race();
+    if (!outcome->is_from_first) first.client->record_lost_race();
     const std::scoped_lock lock(mutex_);
-    if (!outcome->is_from_hedge) hedge_policy_.record_reply(true);
+    if (outcome->is_from_first) hedge_policy_.record_reply(true);
     co_return std::move(outcome->reply);
   }
   // If a healthy owner is out of quota, asking one without a copy would only add to the overload.
   const bool is_overloaded =
       outcome->reply && !has_several_copies(placement) && !is_stalled(first, Clock::now());
-  if (second || is_overloaded || Clock::now() >= deadline) co_return std::move(outcome->reply);
+  if (second || is_overloaded || !has_spare_attempt || request.context.is_abandoned() ||
+      Clock::now() >= deadline) {
+    co_return std::move(outcome->reply);
+  }
   const Member next = choose_member(placement, first.id);
   if (!next.client) co_return std::nullopt;
-  co_return co_await send_request(next, request, deadline);
+  race.reset_outcome();
+  race.start_attempt(next);
+  for (outcome.reset(); !outcome;) outcome = co_await race.poll_outcome();
+  co_return std::move(outcome->reply);
 }
 
 auto CachePool::admit_hedge(const Member& first, const Placement& placement,
@@ -197,7 +259,8 @@ auto CachePool::admit_hedge(const Member& first, const Placement& placement,
       get_counter("fenceline_cache_hedges_total", "Requests that were sent to a second owner too");
   const TimePoint now = Clock::now();
   const bool is_first_stalled = is_stalled(first, now);
-  if (is_background(request.request_class) || !(is_first_stalled || has_several_copies(placement)))
+  if (is_background(request.context.request_class) ||
+      !(is_first_stalled || has_several_copies(placement)))
     return std::nullopt;
   Member second = choose_member(placement, first.id);
   if (second.id == first.id || (!second.client && !can_evaluate(request))) return std::nullopt;
@@ -218,19 +281,25 @@ bool CachePool::can_evaluate(const PeerRequest& request) const {
   return local_handlers_ && local_handlers_->contains(request.kind);
 }
 
-Task<PeerReply> CachePool::send_request(Member member, PeerRequest request,
-                                        Deadline deadline) const {
-  if (!member.client) {
-    const RequestOptions options{request.request_class, deadline};
-    Result<SharedBytes> result =
-        co_await local_handlers_->at(request.kind)(std::move(request.body), options);
-    if (!result && result.error().code != ErrorCode::kThrottled) co_return std::nullopt;
-    co_return result;
-  }
-  const PeerClient::PendingRequest pending = member.client->start_request(request);
-  PeerReply reply = co_await PeerClient::finish_request(member.client, pending, deadline);
-  if (has_result(reply) && is_background(request.request_class))
+Task<PeerReply> CachePool::evaluate_request(PeerRequest request, ReadContext parent) const {
+  const TimePoint start_time = Clock::now();
+  PeerAnswer answer = local_handlers_->at(request.kind)(std::move(request.body), request.context);
+  Result<SharedBytes> result = co_await await_answer(std::move(answer));
+  parent.record_wait(WaitReason::kQueue, start_time, request.context.account->get_costs());
+  if (!result && result.error().code != ErrorCode::kThrottled) co_return std::nullopt;
+  co_return result;
+}
+
+Task<PeerReply> CachePool::await_reply(std::shared_ptr<PeerClient> client,
+                                       PeerClient::PendingRequest pending, ReadContext context,
+                                       Deadline deadline) const {
+  PeerReply reply =
+      co_await PeerClient::finish_request(std::move(client), pending, context, deadline);
+  if (has_result(reply) && pending.is_background) {
+    const TimePoint start_time = Clock::now();
     co_await pace_transfer(Direction::kReceived, reply->value().size());
+    context.record_wait(WaitReason::kPeer, start_time);
+  }
   co_return reply;
 }
 
@@ -243,16 +312,20 @@ Task<PeerReply> CachePool::ask_member(MemberId member, PeerRequest request) cons
   }
   if (!peer) co_return std::nullopt;
   const Deadline deadline = make_deadline(timeouts_.request_timeout);
-  if (is_background(request.request_class))
-    co_return co_await send_request(*std::move(peer), std::move(request), deadline);
-  const Executor executor = co_await asio::this_coro::executor;
-  const auto race = std::make_shared<Race>();
-  Race::start_attempt(executor, race, send_request(*peer, std::move(request), deadline), false);
-  for (;;) {
-    auto outcome = co_await race->outcome.wait_until(make_deadline(kStallCheckInterval));
-    if (outcome) co_return std::move(outcome->reply);
-    if (is_stalled(*peer, Clock::now()) && !is_stalled()) co_return std::nullopt;
+  if (is_background(request.context.request_class)) {
+    const PeerClient::PendingRequest pending = peer->client->start_request(request);
+    co_return co_await await_reply(peer->client, pending, request.context, deadline);
   }
+  const Executor executor = co_await asio::this_coro::executor;
+  Race race(*this, executor, request, deadline);
+  race.start_attempt(*peer);
+  for (;;) {
+    std::optional<Race::Outcome> outcome = co_await race.poll_outcome();
+    if (outcome) co_return std::move(outcome->reply);
+    if (is_stalled(*peer, Clock::now()) && !is_stalled()) break;
+  }
+  race.cancel_attempts();
+  co_return std::nullopt;
 }
 
 Task<> CachePool::pace_transfer(Direction direction, std::size_t byte_count) const {

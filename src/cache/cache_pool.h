@@ -73,12 +73,14 @@ class CachePool {
 
   /// Asks the next best member too if the best one fails, or if it is late and either the next one
   /// holds a copy or the best one is stalled. Returns nothing at once if `is_owner(placement)`,
-  /// except for an extent while this server is stalled.
+  /// except for an extent while this server is stalled. Cancels the attempt that loses, and all
+  /// attempts within 20 ms after the request's account is abandoned.
   Task<PeerReply> ask_owner(Placement placement, PeerRequest request) const;
   /// The steps of `ask_owner`, for a caller that awaits a timely reply itself. The first returns
   /// nothing if `is_owner(placement)`. The third must run unless the second has returned a result.
   std::optional<OwnerCall> start_call(const Placement& placement, const PeerRequest& request) const;
   std::optional<SharedBytes> accept_reply(const OwnerCall& call, const Placement& placement,
+                                          const PeerRequest& request,
                                           const SharedBytes& reply) const;
   Task<PeerReply> finish_call(OwnerCall call, const Placement& placement,
                               const PeerRequest& request) const;
@@ -102,15 +104,19 @@ class CachePool {
                                TimePoint now) const;
   bool is_stalled(const Member& member, TimePoint now) const;
 
-  /// Continues a request whose reply from `first`, which `attempt` awaits, is late or unusable.
-  Task<PeerReply> race_owners(Member first, Task<PeerReply> attempt, const Placement& placement,
-                              const PeerRequest& request, Deadline deadline) const;
+  /// Continues a request whose reply from `first` is late or unusable. Sends it first, unless
+  /// `pending` is set.
+  Task<PeerReply> race_owners(Member first, std::optional<PeerClient::PendingRequest> pending,
+                              const Placement& placement, const PeerRequest& request) const;
   /// Returns the member to which a late request is sent too.
   std::optional<Member> admit_hedge(const Member& first, const Placement& placement,
                                     const PeerRequest& request) const;
   bool can_evaluate(const PeerRequest& request) const;
-  /// `member` may be this server if `can_evaluate(request)`.
-  Task<PeerReply> send_request(Member member, PeerRequest request, Deadline deadline) const;
+  /// Requires `can_evaluate(request)`. Adds the costs in the account of `request` to `parent`.
+  Task<PeerReply> evaluate_request(PeerRequest request, ReadContext parent) const;
+  Task<PeerReply> await_reply(std::shared_ptr<PeerClient> client,
+                              PeerClient::PendingRequest pending, ReadContext context,
+                              Deadline deadline) const;
 
   ChannelNetwork* network_;
   PeerTimeouts timeouts_;

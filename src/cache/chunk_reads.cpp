@@ -69,10 +69,11 @@ std::vector<ReadList> divide_into_requests(const ReadList& reads) {
   return requests;
 }
 
-Task<bool> read_from_member(const CachePool& pool, MemberId member, const ReadList& reads) {
+Task<bool> read_from_member(const CachePool& pool, MemberId member, const ReadList& reads,
+                            const ReadContext& context) {
   static auto& byte_count = get_byte_counter("peer");
   for (const ReadList& batch : divide_into_requests(reads)) {
-    PeerRequest request{PeerRequestKind::kChunks, RequestClass::kScan, encode_request(batch)};
+    PeerRequest request{PeerRequestKind::kChunks, context, encode_request(batch)};
     const PeerReply reply = co_await pool.ask_member(member, std::move(request));
     if (!reply || !*reply || !decode_reply(reply->value(), batch)) co_return false;
     byte_count.Increment(static_cast<double>(reply->value().size()));
@@ -81,22 +82,22 @@ Task<bool> read_from_member(const CachePool& pool, MemberId member, const ReadLi
 }
 
 /// `reads` are of one object, and sorted by offset.
-Task<Status> read_stored_range(LocalReader& local_reader, const ReadList& reads) {
+Task<Status> read_stored_range(LocalReader& local_reader, const ReadList& reads,
+                               const ReadContext& context) {
   static auto& byte_count = get_byte_counter("store");
   const Extent& first = reads.front()->extent;
   const ByteRange range{first.offset, get_end(reads.back()->extent) - first.offset};
   MemoryReservation memory("a scan");
   CO_RETURN_IF_ERROR(memory.resize(range.length));
   CO_ASSIGN_OR_RETURN(const SharedBytes bytes,
-                      co_await local_reader.read_unverified_range(
-                          first.object, range, RequestClass::kScan, reads.front()->table));
+                      co_await local_reader.read_unverified_range(first.object, range, context,
+                                                                  reads.front()->table));
   byte_count.Increment(static_cast<double>(bytes.size()));
   for (ChunkRead* read : reads) {
     SharedBytes part = bytes.slice(read->extent.offset - range.offset, read->extent.size);
     if (!verify_extent(read->extent, part.get_view())) {
       // The bytes may have been corrupted in transit.
-      CO_ASSIGN_OR_RETURN(part,
-                          co_await local_reader.read_uncached(read->extent, RequestClass::kScan));
+      CO_ASSIGN_OR_RETURN(part, co_await local_reader.read_uncached(read->extent, context));
     }
     read->extract_chunks(std::move(part));
   }
@@ -171,20 +172,22 @@ void read_local_chunks(LocalReader& local_reader, std::span<ChunkRead> reads) {
   }
 }
 
-Task<bool> read_peer_chunks(const CachePool& pool, std::span<ChunkRead> reads) {
+Task<bool> read_peer_chunks(const CachePool& pool, std::span<ChunkRead> reads,
+                            ReadContext context) {
   std::map<MemberId, ReadList> reads_by_owner;
   for (ChunkRead& read : reads) {
     if (!read.result && read.owner) reads_by_owner[*read.owner].push_back(&read);
   }
   bool has_all_answers = true;
   for (const auto& [owner, owned_reads] : reads_by_owner) {
-    const bool has_answer = co_await read_from_member(pool, owner, owned_reads);
+    const bool has_answer = co_await read_from_member(pool, owner, owned_reads, context);
     has_all_answers &= has_answer;
   }
   co_return has_all_answers;
 }
 
-Task<Status> read_stored_chunks(LocalReader& local_reader, std::span<ChunkRead> reads) {
+Task<Status> read_stored_chunks(LocalReader& local_reader, std::span<ChunkRead> reads,
+                                ReadContext context) {
   ReadList missing;
   for (ChunkRead& read : reads) {
     if (!read.result) missing.push_back(&read);
@@ -200,13 +203,13 @@ Task<Status> read_stored_chunks(LocalReader& local_reader, std::span<ChunkRead> 
   for (const auto range : std::views::chunk_by(missing, is_nearby))
     ranges.emplace_back(range.begin(), range.end());
   const auto read = [&](std::size_t index) {
-    return read_stored_range(local_reader, ranges[index]);
+    return read_stored_range(local_reader, ranges[index], context);
   };
   co_return co_await run_concurrently(ranges.size(), kMaxConcurrentRanges, read);
 }
 
 Task<Result<SharedBytes>> answer_chunk_request(LocalReader& local_reader, std::string body,
-                                               RequestOptions /*options*/) {
+                                               ReadContext /*context*/) {
   proto::ChunkRequest request;
   if (!request.ParseFromString(body) || std::cmp_greater(request.sources_size(), kMaxSourceCount)) {
     co_return make_error(ErrorCode::kCorruptData,

@@ -47,14 +47,15 @@ void read_local_chunks(LocalReader& local_reader, std::span<ChunkRead> reads);
 /// Completes the reads whose columns their owners have cached. Only one request is in flight, and
 /// its reply is small, so that no queue builds up in the network ahead of the lookups' messages.
 /// Returns false if an owner gave no usable answer.
-Task<bool> read_peer_chunks(const CachePool& pool, std::span<ChunkRead> reads);
+Task<bool> read_peer_chunks(const CachePool& pool, std::span<ChunkRead> reads, ReadContext context);
 
-/// Completes the remaining reads, with one kScan request for all nearby extents of an object.
+/// Completes the remaining reads, with one request for all nearby extents of an object.
 /// Errors: those of `ObjectReader`, kCorruptData, and kOutOfMemory.
-Task<Status> read_stored_chunks(LocalReader& local_reader, std::span<ChunkRead> reads);
+Task<Status> read_stored_chunks(LocalReader& local_reader, std::span<ChunkRead> reads,
+                                ReadContext context);
 
 /// The handler of PeerRequestKind::kChunks. Reads neither the store nor a peer.
 Task<Result<SharedBytes>> answer_chunk_request(LocalReader& local_reader, std::string body,
-                                               RequestOptions options);
+                                               ReadContext context);
 
 }  // namespace fenceline

@@ -53,17 +53,18 @@ bool LocalReader::has_on_disk(const Extent& extent) const {
   return disk_ && disk_->contains(extent);
 }
 
-Task<Result<SharedBytes>> LocalReader::read_extent(Extent extent, RequestOptions options,
+Task<Result<SharedBytes>> LocalReader::read_extent(Extent extent, ReadContext context,
                                                    TableId table) {
   if (std::optional<SharedBytes> bytes = find_extent(extent)) co_return *std::move(bytes);
-  const SharedReads::StartRead start_read = std::bind_front(
-      &LocalReader::read_from_disk_or_store, this, extent, options.request_class, table);
-  co_return co_await reads_.join_read(extent, options, start_read);
+  const SharedReads::StartRead start_read = [this, extent, table](ReadContext shared_context) {
+    return read_from_disk_or_store(extent, std::move(shared_context), table);
+  };
+  co_return co_await reads_.join_read(extent, std::move(context), start_read);
 }
 
-Task<Result<SharedBytes>> LocalReader::read_uncached(Extent extent, RequestClass request_class) {
+Task<Result<SharedBytes>> LocalReader::read_uncached(Extent extent, ReadContext context) {
   if (std::optional<SharedBytes> bytes = find_in_memory(extent)) co_return *std::move(bytes);
-  co_return co_await read_from_store(extent, request_class, {});
+  co_return co_await read_from_store(extent, std::move(context), {});
 }
 
 std::optional<SharedBytes> LocalReader::read_cached(const Extent& extent) {
@@ -76,13 +77,14 @@ std::optional<SharedBytes> LocalReader::read_cached(const Extent& extent) {
 }
 
 Task<Result<SharedBytes>> LocalReader::read_unverified_range(ObjectId object, ByteRange range,
-                                                             RequestClass request_class,
-                                                             TableId table) {
+                                                             ReadContext context, TableId table) {
   static auto& read_count = get_cache_read_counter("store");
   read_count.Increment();
-  const Duration transfer_time = get_max_transfer_time(range.length);
-  return store_.read_range(object, range,
-                           {request_class, make_deadline(kStoreTimeout + transfer_time)}, table);
+  const TimePoint start_time = Clock::now();
+  context.deadline = start_time + kStoreTimeout + get_max_transfer_time(range.length);
+  Result<SharedBytes> bytes = co_await store_.read_range(object, range, context, table);
+  context.record_wait(WaitReason::kStore, start_time);
+  co_return bytes;
 }
 
 Task<std::optional<SharedBytes>> LocalReader::read_derived(PieceId id) {
@@ -142,38 +144,40 @@ void LocalReader::record_disk_read(const Extent& extent, const SharedBytes& byte
     memory_.insert_bytes(extent, bytes, false);
 }
 
-Task<Result<SharedBytes>> LocalReader::read_from_disk_or_store(Extent extent,
-                                                               RequestClass request_class,
+Task<Result<SharedBytes>> LocalReader::read_from_disk_or_store(Extent extent, ReadContext context,
                                                                TableId table) {
   // Another read of the extent may have ended between the caller's miss and this read's start.
   std::optional<SharedBytes> bytes = find_in_memory(extent);
   if (bytes) co_return *std::move(bytes);
+  const TimePoint start_time = Clock::now();
   if (disk_) bytes = co_await time_disk_read(disk_->read(extent));
   if (bytes) {
+    context.record_wait(WaitReason::kDisk, start_time);
     record_disk_read(extent, *bytes);
     co_return *std::move(bytes);
   }
-  if (staged_source_) bytes = co_await staged_source_(extent, request_class);
+  if (staged_source_) bytes = co_await staged_source_(extent, context);
   if (!bytes) {
-    CO_ASSIGN_OR_RETURN(bytes, co_await read_from_store(extent, request_class, table));
+    CO_ASSIGN_OR_RETURN(bytes, co_await read_from_store(extent, context, table));
   }
   if (disk_) disk_->start_write(extent, *bytes);
   memory_.insert_bytes(extent, *bytes, false);
   co_return *std::move(bytes);
 }
 
-Task<Result<SharedBytes>> LocalReader::read_from_store(Extent extent, RequestClass request_class,
+Task<Result<SharedBytes>> LocalReader::read_from_store(Extent extent, ReadContext context,
                                                        TableId table) {
   static auto& read_count = get_cache_read_counter("store");
-  const RequestOptions options{request_class, make_transfer_deadline(kStoreTimeout, extent.size)};
+  context.deadline = make_transfer_deadline(kStoreTimeout, extent.size);
   const ByteRange range{extent.offset, extent.size};
   for (int attempt = 1;; ++attempt) {
     read_count.Increment();
     // A background read may wait long for quota.
-    const bool is_timed = !is_background(request_class);
-    const TimePoint start_time = is_timed ? record_read_start(store_stalls_) : TimePoint();
+    const bool is_timed = !is_background(context.request_class);
+    const TimePoint start_time = is_timed ? record_read_start(store_stalls_) : Clock::now();
     Result<SharedBytes> result =
-        co_await store_.read_coalesced(extent.object, range, options, table);
+        co_await store_.read_coalesced(extent.object, range, context, table);
+    context.record_wait(WaitReason::kStore, start_time);
     if (is_timed) record_read_end(store_stalls_, start_time, classify_store_read(result));
     CO_ASSIGN_OR_RETURN(SharedBytes bytes, std::move(result));
     const Status status = verify_extent(extent, bytes.get_view());

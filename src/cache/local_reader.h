@@ -26,7 +26,7 @@ prometheus::Counter& get_cache_read_counter(const std::string& tier);
 class LocalReader {
  public:
   /// Returns the verified bytes of an extent if a peer has staged them on its disk.
-  using StagedSource = std::function<Task<std::optional<SharedBytes>>(Extent, RequestClass)>;
+  using StagedSource = std::function<Task<std::optional<SharedBytes>>(Extent, ReadContext)>;
 
   LocalReader(ObjectReader& store, MemoryTier& memory, PinnedObjects& pinned_objects,
               const CacheOptions& options);
@@ -42,14 +42,14 @@ class LocalReader {
 
   /// Caches what it reads from the store. Concurrent misses share one request, which counts for
   /// `table`.
-  Task<Result<SharedBytes>> read_extent(Extent extent, RequestOptions options, TableId table = {});
+  Task<Result<SharedBytes>> read_extent(Extent extent, ReadContext context, TableId table = {});
   /// Reads from memory or from the store, and caches nothing.
-  Task<Result<SharedBytes>> read_uncached(Extent extent, RequestClass request_class);
+  Task<Result<SharedBytes>> read_uncached(Extent extent, ReadContext context);
   /// Reads from this server's tiers only, and caches nothing. Blocks on the disk.
   std::optional<SharedBytes> read_cached(const Extent& extent);
   /// Reads from the store, and caches nothing. The caller verifies the extents in `range`.
   Task<Result<SharedBytes>> read_unverified_range(ObjectId object, ByteRange range,
-                                                  RequestClass request_class, TableId table = {});
+                                                  ReadContext context, TableId table = {});
   /// Returns nothing unless the derived piece `id` is resident.
   Task<std::optional<SharedBytes>> read_derived(PieceId id);
   /// Returns unverified bytes. See PieceReader.
@@ -71,10 +71,9 @@ class LocalReader {
   Task<std::optional<SharedBytes>> time_disk_read(Task<std::optional<SharedBytes>> read);
   std::optional<SharedBytes> find_in_memory(const Extent& extent);
   void record_disk_read(const Extent& extent, const SharedBytes& bytes);
-  Task<Result<SharedBytes>> read_from_disk_or_store(Extent extent, RequestClass request_class,
+  Task<Result<SharedBytes>> read_from_disk_or_store(Extent extent, ReadContext context,
                                                     TableId table);
-  Task<Result<SharedBytes>> read_from_store(Extent extent, RequestClass request_class,
-                                            TableId table);
+  Task<Result<SharedBytes>> read_from_store(Extent extent, ReadContext context, TableId table);
 
   StoreReads store_;
   MemoryTier& memory_;
@@ -83,7 +82,7 @@ class LocalReader {
   std::unique_ptr<DiskTier> disk_;
   /// May be empty.
   StagedSource staged_source_;
-  SharedReads reads_;
+  SharedReads reads_{WaitReason::kStore};
   mutable std::mutex stall_mutex_;
   StallDetector disk_stalls_;
   StallDetector store_stalls_;

@@ -30,19 +30,19 @@ class ObjectCache {
   ReadSampler& get_read_sampler() { return read_sampler_; }
 
   /// Returns the verified bytes of `extent`. Concurrent misses share one request.
-  Task<Result<SharedBytes>> read_extent(Extent extent, Placement placement, RequestOptions options);
+  Task<Result<SharedBytes>> read_extent(Extent extent, Placement placement, ReadContext context);
   /// The parts of `read_extent`, for a reader that asks the owner in another way.
   bool should_ask_owner(const Extent& extent, const Placement& placement);
   SharedReads& get_peer_reads() { return peer_reads_; }
-  Task<Result<SharedBytes>> read_local_extent(const Extent& extent, RequestOptions options,
+  Task<Result<SharedBytes>> read_local_extent(const Extent& extent, ReadContext context,
                                               TableId table = {});
 
   /// The handler of PeerRequestKind::kExtent. Asks no peer.
-  Task<Result<SharedBytes>> answer_extent_request(std::string body, RequestOptions options);
+  Task<Result<SharedBytes>> answer_extent_request(std::string body, ReadContext context);
 
  private:
   Task<Result<SharedBytes>> read_from_owner(Extent extent, Placement placement,
-                                            RequestClass request_class);
+                                            ReadContext context);
 
   MemoryTier memory_;
   PinnedObjects pinned_objects_;
@@ -51,7 +51,7 @@ class ObjectCache {
   ReadSampler read_sampler_;
   /// Apart from those of `local_reader_`: if a peer's request joined a read that waits for a peer,
   /// two servers that disagree on the owner would wait for each other.
-  SharedReads peer_reads_;
+  SharedReads peer_reads_{WaitReason::kPeer};
 };
 
 }  // namespace fenceline

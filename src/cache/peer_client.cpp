@@ -1,5 +1,6 @@
 #include "cache/peer_client.h"
 
+#include "cache/peer_codec.h"
 #include "common/assertion.h"
 #include "common/byte_order.h"
 #include "common/checksum.h"
@@ -69,26 +70,39 @@ auto PeerClient::start_request(const PeerRequest& request) -> PendingRequest {
   static auto& message_count =
       get_counter("fenceline_cache_request_batches_total", "Messages sent to cache owners");
   message_count.Increment();
+  const ReadContext& context = request.context;
   const std::scoped_lock lock(mutex_);
-  PendingRequest pending{++last_request_id_, is_background(request.request_class), Clock::now(),
+  const TimePoint now = Clock::now();
+  PendingRequest pending{++last_request_id_, is_background(context.request_class), now,
                          request.expected_checksum};
-  Connection& connection = pending.is_background ? background_ : foreground_;
+  Connection& connection = get_connection(pending);
   const bool is_new = connection.pending_replies.emplace(pending.id, pending.reply).second;
   FENCELINE_ASSERT(is_new && pending.id != kProbeRequestId);
-  std::string header;
-  append_big_endian(header, pending.id);
-  header += {std::to_underlying(request.kind), static_cast<char>(request.request_class)};
-  open_channel(connection).send_message(header, request.body);
+  const auto header = encode_request_header(
+      {pending.id, request.kind, context.request_class, context.spare_attempt_count, context.user,
+       std::min(context.deadline - now, timeouts_.request_timeout), now});
+  open_channel(connection).send_message({header.data(), header.size()}, request.body);
   return pending;
 }
 
+void PeerClient::cancel_request(const PendingRequest& request) {
+  const std::scoped_lock lock(mutex_);
+  Connection& connection = get_connection(request);
+  if (!connection.pending_replies.contains(request.id)) return;
+  std::string message;
+  append_big_endian(message, request.id);
+  open_channel(connection).send_message(message);
+}
+
 Task<PeerReply> PeerClient::finish_request(std::shared_ptr<PeerClient> client,
-                                           PendingRequest request, Deadline deadline) {
+                                           PendingRequest request, ReadContext context,
+                                           Deadline deadline) {
   const SharedBytes reply = co_await client->wait_for_reply(request, deadline);
-  if (reply.size() > 0) co_return client->decode_reply(request, reply);
+  if (reply.size() > 0) co_return client->decode_reply(request, context, reply);
+  context.record_wait(WaitReason::kPeer, request.start_time);
+  client->cancel_request(request);
   const std::scoped_lock lock(client->mutex_);
-  (request.is_background ? client->background_ : client->foreground_)
-      .pending_replies.erase(request.id);
+  client->get_connection(request).pending_replies.erase(request.id);
   co_return std::nullopt;
 }
 
@@ -121,18 +135,17 @@ Task<SharedBytes> PeerClient::wait_for_reply(const PendingRequest& request, Dead
   co_return std::move(reply).value_or(SharedBytes());
 }
 
-PeerReply PeerClient::decode_reply(const PendingRequest& request, const SharedBytes& reply) {
-  if (reply.size() == 0) return std::nullopt;
-  const auto outcome = static_cast<PeerOutcome>(
-      static_cast<std::uint8_t>(reply.get_view().front()) & ~(kStalledFlag | kLoadingFlag));
-  const std::string_view body = reply.get_view().substr(1);
-  if (outcome == PeerOutcome::kThrottled)
-    return make_error(ErrorCode::kThrottled, "cache owner {}: {}", address_, body);
-  if (outcome != PeerOutcome::kResult || body.size() < sizeof(Checksum)) return std::nullopt;
-  const Checksum checksum{load_big_endian<std::uint64_t>(body.data())};
-  SharedBytes result = reply.slice(1 + sizeof(Checksum), body.size() - sizeof(Checksum));
-  if (compute_checksum(result.get_view()) == request.expected_checksum.value_or(checksum))
-    return result;
+PeerReply PeerClient::decode_reply(const PendingRequest& request, const ReadContext& context,
+                                   const SharedBytes& reply) {
+  const std::optional<ReplyHeader> header = decode_reply_header(reply.get_view());
+  if (!header) return std::nullopt;
+  context.record_wait(WaitReason::kPeer, request.start_time, header->costs);
+  SharedBytes payload = reply.slice(kReplyHeaderSize, reply.size() - kReplyHeaderSize);
+  if (header->outcome == PeerOutcome::kThrottled)
+    return make_error(ErrorCode::kThrottled, "cache owner {}: {}", address_, payload.get_view());
+  if (header->outcome != PeerOutcome::kResult) return std::nullopt;
+  if (compute_checksum(payload.get_view()) == request.expected_checksum.value_or(header->checksum))
+    return payload;
   start_bypass();
   return std::nullopt;
 }
@@ -169,21 +182,20 @@ Channel& PeerClient::open_channel(Connection& connection) {
 }
 
 void PeerClient::handle_reply(Connection& connection, std::string_view message) {
-  if (message.size() < kReplyHeaderSize) return;
+  const std::optional<ReplyHeader> header = decode_reply_header(message);
+  if (!header) return;
   const TimePoint now = Clock::now();
   // A lost packet can block the lookups' connection while the other one carries replies.
   if (&connection == &foreground_) last_reply_time_ = now;
-  const auto outcome = static_cast<std::uint8_t>(message[sizeof(std::uint64_t)]);
-  stall_end_time_ = (outcome & kStalledFlag) != 0 ? now + kStallReportLifetime : now;
-  loading_end_time_ = (outcome & kLoadingFlag) != 0 ? now + kLoadingReportLifetime : now;
-  const auto request_id = load_big_endian<std::uint64_t>(message.data());
-  if (request_id == kProbeRequestId) return handle_probe_reply();
+  stall_end_time_ = header->is_stalled ? now + kStallReportLifetime : now;
+  loading_end_time_ = header->is_loading ? now + kLoadingReportLifetime : now;
+  if (header->id == kProbeRequestId) return handle_probe_reply();
   std::unique_lock lock(mutex_);
-  const auto pending = connection.pending_replies.extract(request_id);
+  const auto pending = connection.pending_replies.extract(header->id);
   lock.unlock();
   if (pending.empty()) return;
   FENCELINE_ASSERT(!pending.mapped().is_set());
-  pending.mapped().set(SharedBytes(std::string(message.substr(sizeof(request_id)))));
+  pending.mapped().set(SharedBytes(std::string(message)));
 }
 
 /// A late reply does not end a bypass, because the peer's network may still be slow.

@@ -24,7 +24,7 @@ class PeerClient : public std::enable_shared_from_this<PeerClient> {
     bool is_background = false;
     TimePoint start_time;
     std::optional<Checksum> expected_checksum;
-    /// Set to the reply without its ID, or to empty bytes if the channel closes.
+    /// Set to the reply, or to empty bytes if the channel closes.
     AsyncValue<SharedBytes> reply;
   };
 
@@ -48,11 +48,15 @@ class PeerClient : public std::enable_shared_from_this<PeerClient> {
 
   /// Unless its reply is set, the caller passes the result to `finish_request`.
   PendingRequest start_request(const PeerRequest& request);
+  /// Asks the peer to reply at once, without a result, unless it has replied.
+  void cancel_request(const PendingRequest& request);
   /// Waits for the reply while the peer answers probes, and decodes it.
   static Task<PeerReply> finish_request(std::shared_ptr<PeerClient> client, PendingRequest request,
-                                        Deadline deadline);
-  /// Verifies the result against its checksum.
-  PeerReply decode_reply(const PendingRequest& request, const SharedBytes& reply);
+                                        ReadContext context, Deadline deadline);
+  /// Verifies the result against its checksum. Records the wait in `context`, by the peer's
+  /// reasons.
+  PeerReply decode_reply(const PendingRequest& request, const ReadContext& context,
+                         const SharedBytes& reply);
 
  private:
   struct Connection {
@@ -63,6 +67,9 @@ class PeerClient : public std::enable_shared_from_this<PeerClient> {
 
   /// Returns empty bytes if the peer does not reply.
   Task<SharedBytes> wait_for_reply(const PendingRequest& request, Deadline deadline);
+  Connection& get_connection(const PendingRequest& request) {
+    return request.is_background ? background_ : foreground_;
+  }
   void start_bypass();
   void end_bypass();
   void send_probe();
@@ -85,7 +92,7 @@ class PeerClient : public std::enable_shared_from_this<PeerClient> {
   /// Also carries the probes.
   Connection foreground_{PeerService::kCache};
   Connection background_{PeerService::kBackgroundCache};
-  std::uint64_t last_request_id_ = kProbeRequestId;
+  std::uint64_t last_request_id_ = 0;
   /// When each unanswered probe was sent, oldest first.
   std::deque<TimePoint> probe_times_;
   PeerRanking ranking_;

@@ -4,15 +4,12 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <variant>
 
 #include "common/identifiers.h"
 #include "object_store/object_store.h"
 
-/// The messages between the caches of two servers. Numbers are big-endian.
-///
-/// A request is its 8-byte ID, its kind, its request class and its body. A reply is that ID and an
-/// outcome, followed by the 8-byte checksum of the result and the result, or by an error message.
-/// An empty message is a probe, whose reply has `kProbeRequestId`.
+/// The requests between the caches of two servers. peer_codec.h has their format.
 namespace fenceline {
 
 /// Selects the handler of a request.
@@ -22,27 +19,18 @@ enum class PeerRequestKind : char {
   kExtent = 'E',        ///< proto::ExtentRequest; returns the bytes of the extent
   kFragment = 'F',      ///< See catalog/fragment_request.h
   kRowGroup = 'G',      ///< proto::ChunkSource; see cache/row_group_reads.h
-  kIndexProbe = 'I',    ///< proto::IndexProbeRequest; see catalog/index_probe.h
+  kIndexProbe = 'I',    ///< See catalog/probe_request.h
   kPackedPiece = 'K',   ///< See residency/fill_fetcher.h
   kPartialAggregate = 'P',  ///< See sql/engine/partial/partial_requests.h
   kResidentRange = 'R',     ///< proto::ExtentRequest; see residency/fill_fetcher.h
   kSection = 'S',           ///< See block_storage/manifest_section.h
 };
 
-enum class PeerOutcome : char { kResult = 'R', kThrottled = 'T', kFailed = 'F' };
-/// Set in the outcome of every reply while the sender's reads of its disk or the store are stalled.
-inline constexpr std::uint8_t kStalledFlag = 0x80;
-/// Likewise while the sender lacks much of its part of the residency plan.
-inline constexpr std::uint8_t kLoadingFlag = 0x20;
-
-inline constexpr std::uint64_t kProbeRequestId = 0;
-inline constexpr std::size_t kRequestHeaderSize = sizeof(std::uint64_t) + 2;
-inline constexpr std::size_t kReplyHeaderSize = sizeof(std::uint64_t) + 1;
-
 struct PeerRequest {
   PeerRequestKind kind = PeerRequestKind::kExtent;
-  /// A background request uses a connection and threads of its own, so it delays no lookup.
-  RequestClass request_class = RequestClass::kLookup;
+  /// The owner works in a copy of it, and its waits return to this account. A background request
+  /// uses a connection and threads of its own, so it delays no lookup.
+  ReadContext context;
   std::string body;
   /// If set, the result must have this checksum. It is not sent.
   std::optional<Checksum> expected_checksum;
@@ -52,8 +40,16 @@ struct PeerRequest {
 /// Errors: kThrottled, if the peer is out of store quota.
 using PeerReply = std::optional<Result<SharedBytes>>;
 
-/// Computes the result for the body of a request, which may be any bytes.
-using PeerHandler = std::function<Task<Result<SharedBytes>>(std::string, RequestOptions)>;
+/// The result of a request, or the task that computes it if that must wait.
+using PeerAnswer = std::variant<Result<SharedBytes>, Task<Result<SharedBytes>>>;
+
+inline Task<Result<SharedBytes>> await_answer(PeerAnswer answer) {
+  if (auto* task = std::get_if<Task<Result<SharedBytes>>>(&answer)) return std::move(*task);
+  return make_ready_task(std::get<Result<SharedBytes>>(std::move(answer)));
+}
+
+/// Answers the body of a request, which may be any bytes.
+using PeerHandler = std::function<PeerAnswer(std::string, ReadContext)>;
 using PeerHandlers = std::map<PeerRequestKind, PeerHandler>;
 
 }  // namespace fenceline

@@ -124,11 +124,13 @@ bool PieceReader::has_pending_reads() const {
   return std::ranges::any_of(reads_, &Read::is_pending);
 }
 
-Task<> PieceReader::complete_reads() {
+Task<> PieceReader::complete_reads(const ReadContext& context) {
+  const TimePoint start_time = Clock::now();
   for (Read& read : reads_) {
     if (std::exchange(read.is_pending, false))
       read.bytes = co_await local_reader_.read_piece(read.piece, read.range);
   }
+  context.record_wait(WaitReason::kDisk, start_time);
 }
 
 }  // namespace fenceline

@@ -36,7 +36,8 @@ class PieceReader {
   SharedBytes assemble_piece(const ObjectId& file, ByteRange range, const PieceLayout& layout);
 
   bool has_pending_reads() const;
-  Task<> complete_reads();
+  /// `context` gets the wait, and must outlive the task.
+  Task<> complete_reads(const ReadContext& context);
 
  private:
   struct Read {

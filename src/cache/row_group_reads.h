@@ -9,10 +9,10 @@ namespace fenceline {
 /// Reads from this server's tiers, from the owner, or from the store. Concurrent misses share one
 /// request. Errors: those of `ObjectCache::read_extent`.
 Task<Result<RowGroupPages>> read_row_group_pages(ObjectCache& cache, ChunkRead read,
-                                                 Placement placement, RequestOptions options);
+                                                 Placement placement, ReadContext context);
 
 /// The handler of PeerRequestKind::kRowGroup. Asks no peer.
 Task<Result<SharedBytes>> answer_row_group_request(LocalReader& local_reader, std::string body,
-                                                   RequestOptions options);
+                                                   ReadContext context);
 
 }  // namespace fenceline

@@ -14,21 +14,33 @@ namespace fenceline {
 /// Lets concurrent reads of one extent share one request. Thread-safe.
 class SharedReads {
  public:
-  using StartRead = std::function<Task<Result<SharedBytes>>()>;
+  using StartRead = std::function<Task<Result<SharedBytes>>(ReadContext)>;
 
-  /// Calls `start_read` unless a read of `extent` is in progress. The read is a task of its own, so
-  /// each caller's deadline ends only its own wait. Errors: those of the read; kTimeout.
-  /// `extent.size` is that of the result, or 0 if that is unknown.
-  Task<Result<SharedBytes>> join_read(Extent extent, RequestOptions options, StartRead start_read);
+  /// A caller whose deadline expires has probably waited for `source`.
+  explicit SharedReads(WaitReason source) : source_(source) {}
+
+  /// Calls `start_read` unless a read of `extent` is in progress. The read is a task of its own,
+  /// for the first caller's user, so each caller's deadline ends only its own wait. `extent.size`
+  /// is that of the result, or 0 if that is unknown. If the quota refuses the read of another user,
+  /// a spare attempt repeats it. Errors: those of the read; kTimeout, at once if `context` is
+  /// abandoned or has expired.
+  Task<Result<SharedBytes>> join_read(Extent extent, ReadContext context, StartRead start_read);
 
  private:
   /// The flag is set for scans. A lookup must not join their reads, which may wait long for quota.
   using ReadKey = std::pair<Extent, bool>;
 
+  struct Read {
+    UserId user;
+    AsyncValue<Result<SharedBytes>> result;
+    std::shared_ptr<ReadAccount> account = std::make_shared<ReadAccount>();
+  };
+
   Task<> run_read(ReadKey key, Task<Result<SharedBytes>> read);
 
+  const WaitReason source_;
   std::mutex mutex_;
-  absl::flat_hash_map<ReadKey, AsyncValue<Result<SharedBytes>>> reads_;
+  absl::flat_hash_map<ReadKey, Read> reads_;
 };
 
 }  // namespace fenceline

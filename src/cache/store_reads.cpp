@@ -34,6 +34,7 @@ Task<Result<SharedBytes>> StoreReads::read_range(ObjectId object, ByteRange rang
     const std::scoped_lock lock(mutex_);
     ++request_counts_[table];
   }
+  if (options.account) options.account->count_store_request();
   return store_.read_range(format_object_key(object), range, options);
 }
 

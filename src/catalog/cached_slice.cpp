@@ -42,7 +42,7 @@ Result<std::string> compute_slice(const RowGroupPages& group, const SliceTypes& 
 }
 
 Task<Result<std::string>> read_cached_slice(ObjectCache& cache, const SliceRequest& request,
-                                            const Placement& placement, RequestOptions options) {
+                                            const Placement& placement, ReadContext context) {
   static auto& hit_count =
       get_counter("fenceline_cache_slice_hits_total", "Slices read from the disk cache");
   const Extent& extent = request.row_group.extent;
@@ -58,13 +58,15 @@ Task<Result<std::string>> read_cached_slice(ObjectCache& cache, const SliceReque
   std::string parameter;
   if (disk != nullptr) {
     parameter = encode_slice_parameter(request);
+    const TimePoint start_time = Clock::now();
     if (std::optional<std::string> slice = co_await disk->read_demand_value(extent, parameter)) {
       hit_count.Increment();
+      context.record_wait(WaitReason::kDisk, start_time);
       co_return *std::move(slice);
     }
   }
   CO_ASSIGN_OR_RETURN(const RowGroupPages group,
-                      co_await read_row_group_pages(cache, std::move(read), placement, options));
+                      co_await read_row_group_pages(cache, std::move(read), placement, context));
   CO_ASSIGN_OR_RETURN(std::string slice, compute_slice(group, types, request.selector));
   if (disk != nullptr && !slice.empty() && !group.is_resident)
     disk->start_value_write(extent, std::move(parameter), slice);

@@ -20,6 +20,6 @@ struct SliceRequest {
 /// Returns the result of `evaluate_slice`. A full disk cache keeps it in place of the row group,
 /// and so holds many more popular keys. The task refers to its arguments.
 Task<Result<std::string>> read_cached_slice(ObjectCache& cache, const SliceRequest& request,
-                                            const Placement& placement, RequestOptions options);
+                                            const Placement& placement, ReadContext context);
 
 }  // namespace fenceline

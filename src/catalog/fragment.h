@@ -76,7 +76,7 @@ struct FragmentReply {
 
 /// The handler of PeerRequestKind::kFragment, which returns the bytes of a FragmentReply, or none
 /// if the request would read too much. It asks peers only for extents. Keeps the code of an error.
-Task<Result<SharedBytes>> answer_fragment_request(ObjectCache& cache, std::string body,
-                                                  RequestOptions options);
+/// Creates no task if each result is in memory, or in resident pages that need no wait.
+PeerAnswer answer_fragment_request(ObjectCache& cache, std::string body, ReadContext context);
 
 }  // namespace fenceline

@@ -245,10 +245,9 @@ class FragmentDispatcher {
                           find_residency_target(*plan_, table_, source.partition_index), columns));
     }
     message.placement = plan_->make_placement(table_.table_id, request.range_index, copy_count);
-    PeerRequest encoded{PeerRequestKind::kFragment, RequestClass::kLookup,
-                        encode_fragment_request(message)};
-    return cache_.ask_owner(
-        {std::move(message.placement), std::move(encoded), answer_fragment_request});
+    std::string body = encode_fragment_request(message);
+    return cache_.ask_owner({std::move(message.placement), PeerRequestKind::kFragment,
+                             std::move(body), answer_fragment_request});
   }
 
   Task<Status> fetch_reply(const Request& request) {

@@ -20,7 +20,7 @@ std::string encode_fragment_request(const FragmentRequest& request);
 
 /// These two accept any `bytes`, to which the result refers. Errors: kCorruptData.
 [[nodiscard]] Result<FragmentRequest> decode_fragment_request(std::string_view bytes);
-/// Leaves `placement` and `options` at their defaults.
+/// Leaves `placement` and `context` at their defaults.
 [[nodiscard]] Result<RowRequest> decode_fragment(std::string_view bytes);
 
 }  // namespace fenceline

@@ -9,9 +9,10 @@
 
 #include "block_storage/index_shard.h"
 #include "catalog/index_coverage.h"
-#include "catalog/index_probe.pb.h"
+#include "catalog/probe_request.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
+#include "common/time_slice.h"
 
 namespace fenceline {
 namespace {
@@ -22,108 +23,132 @@ constexpr std::size_t kMaxConcurrentReads = 32;
 constexpr std::size_t kMaxUnfilteredSegmentCount = 2;
 /// Bounds a reply. A source with further matches yields one locator with empty keys.
 constexpr std::size_t kMaxLocatorsSize = 1 << 20;
+/// About the memory of a locator at the asking server, without its keys.
+constexpr std::size_t kLocatorOverhead = 48;
 
-/// An encoded proto::IndexProbeReply.
+/// See `ProbeLocator`.
 struct ProbeResult {
   std::size_t get_memory_size() const { return bytes.size(); }
 
   SharedBytes bytes;
 };
 
-struct ProbedShard {
-  Extent directory;
-  /// 0 unless the segment is merged.
-  std::uint64_t shard_bit_count = 0;
-  std::uint64_t hash_bit_count = 0;
-};
-
-void append_probed_shard(std::string& probe, const ProbedShard& shard) {
-  const Extent& directory = shard.directory;
-  append_reference(probe, {directory.object, directory.size, directory.checksum});
-  append_varint(probe, directory.offset);
-  append_varint(probe, shard.shard_bit_count);
-  append_varint(probe, shard.hash_bit_count);
-}
-
-ProbedShard read_probed_shard(RecordReader& reader) {
-  Extent directory = read_reference(reader, ObjectKind::kIndex).get_extent();
-  directory.offset = reader.read_varint();
-  return {directory, reader.read_varint(), reader.read_varint()};
-}
-
-/// Evaluates one request. Used from one thread at a time.
+/// Evaluates one request: at once as far as its extents are at hand, and the rest as a task. Used
+/// from one thread at a time.
 class ProbeEvaluator {
  public:
-  ProbeEvaluator(ObjectCache& cache, const proto::IndexProbeRequest& request,
-                 RequestOptions options)
-      : cache_(cache), request_(request), options_(options), placement_{request.placement_hash()} {
-    for (const std::uint64_t owner : request.owners()) placement_.owners.push_back({owner});
-    RecordReader reader(request.probe());
-    hash_ = reader.read_big_endian();
-    while (!reader.is_at_end()) shards_.push_back(read_probed_shard(reader));
-  }
+  ProbeEvaluator(ObjectCache& cache, std::string body, ReadContext context)
+      : cache_(cache), body_(std::move(body)), context_(std::move(context)) {}
+  ProbeEvaluator(ProbeEvaluator&&) = delete;
 
-  Task<Result<SharedBytes>> evaluate_probe() {
-    if (shards_.empty()) co_return SharedBytes();
-    MemoryTier& memory = cache_.get_memory();
-    if (const auto cached =
-            memory.find_derived<ProbeResult>(shards_[0].directory, request_.probe()))
-      co_return cached->bytes;
-    const auto search = [this](std::size_t ordinal) { return search_shard(ordinal); };
-    CO_RETURN_IF_ERROR(co_await run_concurrently(shards_.size(), kMaxConcurrentReads, search));
-    const SharedBytes bytes(reply_.SerializeAsString());
-    if (memory.admit_result(shards_[0].directory, request_.probe()))
-      memory.insert_derived(shards_[0].directory, request_.probe(), ProbeResult{bytes});
-    co_return bytes;
+  static PeerAnswer evaluate_probe(std::unique_ptr<ProbeEvaluator> self) {
+    ASSIGN_OR_RETURN(self->request_, decode_probe_request(self->body_));
+    ASSIGN_OR_RETURN(self->probe_, decode_index_probe(self->request_.probe));
+    if (const auto cached = self->cache_.get_memory().find_derived<ProbeResult>(
+            self->probe_.shards[0].directory, self->request_.probe))
+      return cached->bytes;
+    for (std::size_t ordinal = 0; ordinal < self->probe_.shards.size(); ++ordinal) {
+      ShardSearch search{ordinal};
+      const bool is_deferred = is_time_slice_over();
+      if (!is_deferred) RETURN_IF_ERROR(self->search_shard(search));
+      if (is_deferred || search.missing_extent)
+        self->waiting_searches_.push_back(std::move(search));
+    }
+    if (!self->waiting_searches_.empty()) return finish_evaluation(std::move(self));
+    return self->build_reply();
   }
 
  private:
-  Task<Result<SharedBytes>> read_extent(const Extent& extent) const {
-    return cache_.read_extent(extent, placement_, options_);
+  struct ShardSearch {
+    std::size_t ordinal = 0;
+    /// The bytes of the extents that `search_shard` has needed so far, in that order.
+    absl::InlinedVector<SharedBytes, 3> extents;
+    std::optional<Extent> missing_extent;
+  };
+
+  static Task<Result<SharedBytes>> finish_evaluation(std::unique_ptr<ProbeEvaluator> self) {
+    const auto finish = [&](std::size_t index) {
+      return self->finish_search(self->waiting_searches_[index]);
+    };
+    CO_RETURN_IF_ERROR(
+        co_await run_concurrently(self->waiting_searches_.size(), kMaxConcurrentReads, finish));
+    co_return self->build_reply();
   }
 
-  Task<Status> search_shard(std::size_t ordinal) {
+  Task<Status> finish_search(ShardSearch& search) {
+    do {
+      if (const std::optional<Extent> extent = std::exchange(search.missing_extent, {})) {
+        CO_ASSIGN_OR_RETURN(SharedBytes bytes,
+                            co_await cache_.read_extent(*extent, request_.placement, context_));
+        search.extents.push_back(std::move(bytes));
+      }
+      CO_RETURN_IF_ERROR(search_shard(search));
+    } while (search.missing_extent);
+    search.extents.clear();
+    co_return Status();
+  }
+
+  /// Appends the locators of the shard to the reply, or else sets `search.missing_extent`.
+  Status search_shard(ShardSearch& search) {
     static auto& page_count =
         get_counter("fenceline_index_page_searches_total", "Index pages that probes searched");
-    const auto& [extent, shard_bit_count, hash_bit_count] = shards_[ordinal];
-    SharedBytes bytes;
-    ShardDirectory directory;
-    if (auto derived = ShardDirectory::derive_directory(extent, shard_bit_count, hash_bit_count)) {
-      directory = *derived;
-    } else {
-      CO_ASSIGN_OR_RETURN(bytes, co_await read_extent(extent));
-      CO_ASSIGN_OR_RETURN(directory,
-                          ShardDirectory::parse_directory(extent.object, bytes.get_view()));
+    std::size_t used_count = 0;
+    const auto find_bytes = [&](const Extent& extent) -> std::optional<std::string_view> {
+      if (used_count == search.extents.size()) {
+        std::optional<SharedBytes> bytes = cache_.get_local_reader().find_extent(extent);
+        if (!bytes) {
+          search.missing_extent = extent;
+          return std::nullopt;
+        }
+        search.extents.push_back(*std::move(bytes));
+      }
+      return search.extents[used_count++].get_view();
+    };
+    const std::uint64_t hash = probe_.hash;
+    const auto& [extent, shard_bit_count, hash_bit_count] = probe_.shards[search.ordinal];
+    auto directory = ShardDirectory::derive_directory(extent, shard_bit_count, hash_bit_count);
+    if (!directory) {
+      const std::optional<std::string_view> bytes = find_bytes(extent);
+      if (!bytes) return {};
+      ASSIGN_OR_RETURN(directory, ShardDirectory::parse_directory(extent.object, *bytes));
     }
-    if (!may_contain_hash(directory.get_inline_filter(), hash_)) co_return Status();
-    const std::optional<Extent> filter_extent = directory.locate_filter(hash_);
-    if (filter_extent && request_.reads_filters()) {
-      CO_ASSIGN_OR_RETURN(const SharedBytes filter, co_await read_extent(*filter_extent));
-      if (!may_contain_hash(filter.get_view(), hash_)) co_return Status();
+    if (!may_contain_hash(directory->get_inline_filter(), hash)) return {};
+    const std::optional<Extent> filter_extent = directory->locate_filter(hash);
+    if (filter_extent && request_.reads_filters) {
+      const std::optional<std::string_view> filter = find_bytes(*filter_extent);
+      if (!filter || !may_contain_hash(*filter, hash)) return {};
     }
+    const std::optional<std::string_view> page = find_bytes(directory->locate_page(hash));
+    if (!page) return {};
     page_count.Increment();
-    CO_ASSIGN_OR_RETURN(const SharedBytes page, co_await read_extent(directory.locate_page(hash_)));
     absl::flat_hash_set<std::uint32_t> truncated_sources;
-    co_return directory.find_entries(page.get_view(), hash_, [&](const IndexEntry& entry) {
-      locators_size_ += sizeof(proto::Locator) + entry.first.size() + entry.last.size();
-      const bool is_truncated = locators_size_ > kMaxLocatorsSize;
-      if (is_truncated && !truncated_sources.insert(entry.source).second) return;
-      proto::Locator& locator = *reply_.add_locators();
-      locator.set_shard_ordinal(static_cast<std::uint32_t>(ordinal));
-      locator.set_source(entry.source);
-      if (is_truncated) return;
-      locator.set_first(entry.first);
-      locator.set_last(entry.last);
+    return directory->find_entries(*page, hash, [&](const IndexEntry& entry) {
+      locators_size_ += kLocatorOverhead + entry.first.size() + entry.last.size();
+      if (locators_size_ <= kMaxLocatorsSize) {
+        append_probe_locator(reply_, {search.ordinal, entry.source, entry.first, entry.last});
+      } else if (truncated_sources.insert(entry.source).second) {
+        append_probe_locator(reply_, {search.ordinal, entry.source});
+      }
     });
   }
 
+  SharedBytes build_reply() const {
+    // A copy has no spare capacity.
+    SharedBytes bytes(reply_);
+    MemoryTier& memory = cache_.get_memory();
+    if (memory.admit_result(probe_.shards[0].directory, request_.probe))
+      memory.insert_derived(probe_.shards[0].directory, request_.probe, ProbeResult{bytes});
+    return bytes;
+  }
+
   ObjectCache& cache_;
-  const proto::IndexProbeRequest& request_;
-  RequestOptions options_;
-  Placement placement_;
-  std::uint64_t hash_ = 0;
-  std::vector<ProbedShard> shards_;
-  proto::IndexProbeReply reply_;
+  /// `request_` refers to it.
+  const std::string body_;
+  const ReadContext context_;
+  ProbeRequest request_;
+  IndexProbe probe_;
+  std::vector<ShardSearch> waiting_searches_;
+  std::string reply_;
   std::size_t locators_size_ = 0;
 };
 
@@ -201,7 +226,8 @@ class ProbeDispatcher {
 
   /// Returns the sources of merged segments that have further entries with `hash`.
   Task<Result<ProbedSegments>> probe_segments(std::uint64_t hash, const ProbedSegments& segments) {
-    absl::InlinedVector<ProbedShard, 8> shards;
+    IndexProbe searched{hash};
+    auto& shards = searched.shards;
     for (const IndexCoverage::Merged* merged : segments.merged) {
       const PackedMergedSegment& stored = *merged->stored;
       shards.emplace_back(stored.select_shard(hash).directory, stored.shard_bit_count,
@@ -210,9 +236,7 @@ class ProbeDispatcher {
     for (const PartitionSegment* own : segments.uncovered)
       shards.push_back({own->segment.select_shard(hash).directory});
     FENCELINE_ASSERT(!shards.empty());
-    std::string probe;
-    append_big_endian(probe, hash);
-    for (const ProbedShard& shard : shards) append_probed_shard(probe, shard);
+    const std::string probe = encode_index_probe(searched);
     MemoryTier& memory = cache_->get_memory();
     if (const auto cached = memory.find_derived<ProbeResult>(shards[0].directory, probe))
       co_return add_locators(cached->bytes, segments);
@@ -242,15 +266,10 @@ class ProbeDispatcher {
     }
     Placement placement =
         plan_->make_placement(table_.table_id, plan_->find_hash_range(hash), copy_count);
-    proto::IndexProbeRequest request;
-    request.set_probe(probe);
-    request.set_reads_filters(filtered_count + segments.merged.size() > kMaxUnfilteredSegmentCount);
-    request.set_placement_hash(placement.hash);
-    for (const MemberId owner : placement.owners) request.add_owners(owner.value);
+    const bool reads_filters = filtered_count + segments.merged.size() > kMaxUnfilteredSegmentCount;
+    std::string body = encode_probe_request({probe, reads_filters, placement});
     return cache_.ask_owner(
-        {std::move(placement),
-         {PeerRequestKind::kIndexProbe, RequestClass::kLookup, request.SerializeAsString()},
-         answer_index_probe,
+        {std::move(placement), PeerRequestKind::kIndexProbe, std::move(body), answer_index_probe,
          cache_->get_memory().prefers_slices(partition_size * table_.partitions.size())});
   }
 
@@ -259,26 +278,25 @@ class ProbeDispatcher {
   }
 
   Result<ProbedSegments> add_locators(const SharedBytes& bytes, const ProbedSegments& segments) {
-    proto::IndexProbeReply reply;
-    if (!reply.ParseFromString(bytes.get_view())) return make_malformed_reply_error();
     ProbedSegments further;
-    for (const proto::Locator& locator : reply.locators()) {
-      const std::size_t ordinal = locator.shard_ordinal();
+    for (RecordReader reply(bytes.get_view()); !reply.is_at_end();) {
+      ASSIGN_OR_RETURN(const ProbeLocator locator, read_probe_locator(reply));
+      const std::size_t ordinal = locator.shard_ordinal;
       if (ordinal >= segments.merged.size() + segments.uncovered.size())
         return make_malformed_reply_error();
       if (ordinal >= segments.merged.size()) {
         add_locator(segments.uncovered[ordinal - segments.merged.size()]->partition_index,
-                    locator.first(), locator.last());
+                    locator.first, locator.last);
         continue;
       }
       const auto& sources = segments.merged[ordinal]->sources;
-      if (locator.source() >= sources.size()) return make_malformed_reply_error();
-      const std::optional<PartitionSegment>& source = sources[locator.source()];
+      if (locator.source >= sources.size()) return make_malformed_reply_error();
+      const std::optional<PartitionSegment>& source = sources[locator.source];
       if (!source || !is_selected(source->partition_index)) continue;
-      if (locator.first().empty()) {
+      if (locator.first.empty()) {
         further.uncovered.push_back(&*source);
       } else {
-        add_locator(source->partition_index, locator.first(), locator.last());
+        add_locator(source->partition_index, locator.first, locator.last);
       }
     }
     return further;
@@ -317,13 +335,9 @@ Task<Result<std::vector<PartitionLocators>>> probe_indexes(CacheReader cache,
   co_return dispatcher.take_locators();
 }
 
-Task<Result<SharedBytes>> answer_index_probe(ObjectCache& cache, std::string body,
-                                             RequestOptions options) {
-  proto::IndexProbeRequest request;
-  if (!request.ParseFromString(body))
-    co_return make_error(ErrorCode::kCorruptData, "the index probe is malformed");
-  ProbeEvaluator evaluator(cache, request, options);
-  co_return co_await evaluator.evaluate_probe();
+PeerAnswer answer_index_probe(ObjectCache& cache, std::string body, ReadContext context) {
+  return ProbeEvaluator::evaluate_probe(
+      std::make_unique<ProbeEvaluator>(cache, std::move(body), std::move(context)));
 }
 
 }  // namespace fenceline

@@ -26,9 +26,8 @@ Task<Result<std::vector<PartitionLocators>>> probe_indexes(CacheReader cache,
                                                            ColumnId column,
                                                            std::span<const KeyRange> values);
 
-/// The handler of PeerRequestKind::kIndexProbe, which returns a proto::IndexProbeReply. It asks
-/// peers only for extents.
-Task<Result<SharedBytes>> answer_index_probe(ObjectCache& cache, std::string body,
-                                             RequestOptions options);
+/// The handler of PeerRequestKind::kIndexProbe. It asks peers only for extents, and creates no task
+/// if they need no wait.
+PeerAnswer answer_index_probe(ObjectCache& cache, std::string body, ReadContext context);
 
 }  // namespace fenceline

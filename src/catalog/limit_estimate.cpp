@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 32;
 
-Task<Status> add_key_counts(ObjectCache& cache, const ManifestEntry& manifest,
+Task<Status> add_key_counts(CacheReader cache, const ManifestEntry& manifest,
                             const KeyRange& bounds, const KeyRange& range, MatchLimit limit,
                             std::size_t& row_count) {
   CO_ASSIGN_OR_RETURN(const auto section, co_await load_manifest_section(cache, manifest, bounds));
@@ -23,12 +23,12 @@ Task<Status> add_key_counts(ObjectCache& cache, const ManifestEntry& manifest,
     row_count += find_key_count(group.key_counts, range).value_or(0);
     return true;
   };
-  co_return visit_row_groups(cache, section, {&range, 1}, limit, may_match, add_count);
+  co_return visit_row_groups(*cache, section, {&range, 1}, limit, may_match, add_count);
 }
 
 }  // namespace
 
-Task<Result<std::size_t>> count_manifests_for_limit(ObjectCache& cache,
+Task<Result<std::size_t>> count_manifests_for_limit(CacheReader cache,
                                                     std::span<const ManifestEntry> manifests,
                                                     const KeyRange& bounds, const KeyRange& range,
                                                     std::size_t row_count) {

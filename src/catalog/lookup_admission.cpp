@@ -28,7 +28,9 @@ Task<Status> LookupAdmission::wait_for_admission(Role role, std::size_t read_cou
   const std::size_t size = std::min(read_count, kMaxConcurrentReadCount) * kReadSize;
   AsyncSemaphore& semaphore = role == Role::kLookup ? lookups : fragments;
   if (interruption == nullptr) interruption = &kNoInterruption;
+  const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(auto permit, co_await semaphore.acquire_permit(size, *interruption));
+  interruption->record_wait(WaitReason::kQueue, start_time);
   permit_.emplace(std::move(permit));
   // Lookups continue when other statements hold the whole budget.
   std::ignore = memory_.resize(std::min(size, get_capacity()));

@@ -42,32 +42,24 @@ ManifestRowReader::ManifestRowReader(ObjectCache& cache, const RowRequest& reque
       max_row_group_count_(manifest_count * (request.query.limit.is_limited() ? 2 : 1) +
                            kMaxExtraRowGroupCount) {}
 
-std::optional<std::size_t> ManifestRowReader::find_rows(const ManifestEntry& manifest,
-                                                        MatchLimit limit, std::string& output) {
-  PieceReader reader(cache_.get_local_reader());
-  return read_resident_rows(reader, manifest, limit, output);
-}
-
-std::optional<std::size_t> ManifestRowReader::read_resident_rows(PieceReader& reader,
-                                                                 const ManifestEntry& manifest,
-                                                                 MatchLimit limit,
-                                                                 std::string& output) {
+bool ManifestRowReader::find_rows(PieceReader& pieces, const ManifestEntry& manifest,
+                                  std::string& output) {
   static auto& direct_count =
       get_counter("fenceline_cache_direct_lookups_total",
                   "Slices read from resident pages without a decoded manifest");
   // If several owners share the searched keys, they divide the row groups by the manifest.
-  if (get_searched_ranges().size() != 1 || query_.key_ranges.size() != 1) return std::nullopt;
+  if (get_searched_ranges().size() != 1 || query_.key_ranges.size() != 1) return false;
   const KeyRange& searched = get_searched_ranges().front();
   const KeyRange& bounds = request_.bounds;
   if (searched.lower < bounds.lower ||
       (bounds.upper && (!searched.upper || *searched.upper > *bounds.upper)))
-    return std::nullopt;
+    return false;
   const auto all_runs =
       cache_.get_memory().find_derived<ManifestRuns>(get_runs_key(manifest), encoded_bounds_);
-  if (!all_runs) return std::nullopt;
+  if (!all_runs) return false;
   const std::span<const RowGroupRun> runs = all_runs->find_runs(searched);
-  if (runs.empty()) return 0;
-  if (runs.size() > 1) return std::nullopt;
+  if (runs.empty()) return true;
+  if (runs.size() > 1) return false;
 
   const RowGroupRun& run = runs.front();
   const Block& block = all_runs->blocks[run.block_index];
@@ -83,7 +75,7 @@ std::optional<std::size_t> ManifestRowReader::read_resident_rows(PieceReader& re
   const auto is_absent = [&](std::size_t position) { return !types[position]; };
   if (std::ranges::any_of(query_.key_positions, is_absent) ||
       (!query_.filter_values.empty() && is_absent(query_.filter_position)))
-    return std::nullopt;
+    return false;
   const auto has_key_order = [&](const PieceLayout& layout) {
     const auto is_same = [&](std::size_t position, const FileColumn& column) {
       return block.find_column_position(query_.columns[position]) == column.position;
@@ -93,7 +85,7 @@ std::optional<std::size_t> ManifestRowReader::read_resident_rows(PieceReader& re
   };
 
   for (const PieceReader::OpenPiece& piece :
-       reader.open_pieces(run.file.id, columns, run.file_offset)) {
+       pieces.open_pieces(run.file.id, columns, run.file_offset)) {
     const PieceDirectory& directory = *piece.directory;
     const std::optional<RowRange> groups = find_run_groups(directory, run, searched);
     if (!groups || !has_key_order(directory.get_layout())) continue;
@@ -106,19 +98,18 @@ std::optional<std::size_t> ManifestRowReader::read_resident_rows(PieceReader& re
     const std::uint64_t size =
         directory.get_page_offset(pages.end) - directory.get_page_offset(pages.first);
     if (size > kMaxRowGroupSize || read_size_ + size > kMaxReadSize) break;
-    const std::optional<RowGroupPages> group = reader.read_pages(piece, pages);
+    const std::optional<RowGroupPages> group = pieces.read_pages(piece, pages);
     if (!group) break;
-    RowSelector selector = query_.make_selector(run.first_key, run.last_key);
-    selector.limit = limit;
+    const RowSelector selector = query_.make_selector(run.first_key, run.last_key);
     const Result<std::string> slice = compute_slice(*group, types, selector);
     if (!slice || slice->empty()) break;
     direct_count.Increment();
     read_size_ += size;
     append_sized_bytes(output, *slice);
     append_sized_bytes(output, columns.size() < types.size() ? encode_absent_columns(block) : "");
-    return get_slice_row_count(*slice);
+    return true;
   }
-  return std::nullopt;
+  return false;
 }
 
 Status ManifestRowReader::cache_runs(const ManifestEntry& manifest, const Manifest& section,
@@ -150,36 +141,36 @@ std::string ManifestRowReader::encode_absent_columns(const Block& block) const {
   return absent.SerializeAsString();
 }
 
-Task<Result<std::size_t>> ManifestRowReader::read_rows(const ManifestEntry& manifest,
-                                                       MatchLimit limit, std::string& output) {
-  PieceReader reader(cache_.get_local_reader());
-  while (true) {
-    if (const auto count = read_resident_rows(reader, manifest, limit, output)) co_return *count;
-    if (!reader.has_pending_reads()) break;
-    co_await reader.complete_reads();
+Task<Status> ManifestRowReader::read_rows(PieceReader& pieces, const ManifestEntry& manifest,
+                                          std::string& output) {
+  while (pieces.has_pending_reads()) {
+    co_await pieces.complete_reads(request_.context);
+    if (find_rows(pieces, manifest, output)) co_return Status();
   }
+  const CacheReader cache(cache_, request_.context);
+  const MatchLimit limit = query_.limit;
   CO_ASSIGN_OR_RETURN(const auto section,
-                      co_await load_manifest_section(cache_, manifest, request_.bounds));
-  CO_ASSIGN_OR_RETURN(SelectedGroups groups, select_row_groups(section, limit));
-  if (is_declined_) co_return 0;
+                      co_await load_manifest_section(cache, manifest, request_.bounds));
+  CO_ASSIGN_OR_RETURN(SelectedGroups groups, select_row_groups(section));
+  if (is_declined_) co_return Status();
   CO_RETURN_IF_ERROR(cache_runs(manifest, *section, groups));
   std::size_t match_count = 0;
   const auto read_group = [&](std::size_t ordinal) {
     if (match_count >= limit.count) return make_ready_task(Status());
-    return read_slice(groups[ordinal], limit, match_count);
+    return read_slice(groups[ordinal], match_count);
   };
   // Concurrent misses of adjacent row groups share a request, but a small limit rarely needs two.
   const std::size_t concurrency =
       limit.is_limited() && groups.size() == 2 ? 1 : kMaxConcurrentReads;
   CO_RETURN_IF_ERROR(co_await run_concurrently(groups.size(), concurrency, read_group));
-  if (is_declined_) co_return 0;
+  if (is_declined_) co_return Status();
   if (limit.is_backward) std::ranges::reverse(groups);
   for (const SelectedGroup& group : groups) {
     if (group.slice.empty()) continue;
     append_sized_bytes(output, group.slice);
     append_sized_bytes(output, group.absent_columns);
   }
-  co_return match_count;
+  co_return Status();
 }
 
 bool ManifestRowReader::may_match_filter(const auto& summaries) const {
@@ -191,7 +182,7 @@ bool ManifestRowReader::may_match_filter(const auto& summaries) const {
 }
 
 Result<ManifestRowReader::SelectedGroups> ManifestRowReader::select_row_groups(
-    const std::shared_ptr<const Manifest>& section, MatchLimit limit) {
+    const std::shared_ptr<const Manifest>& section) {
   const std::span searched(request_.search_ranges.empty() ? query_.key_ranges
                                                           : request_.search_ranges);
   SelectedGroups groups;
@@ -210,12 +201,11 @@ Result<ManifestRowReader::SelectedGroups> ManifestRowReader::select_row_groups(
                     (read_size_ += group.extent.size) > kMaxReadSize;
     return true;
   };
-  RETURN_IF_ERROR(visit_row_groups(cache_, section, searched, limit, may_match, select));
+  RETURN_IF_ERROR(visit_row_groups(cache_, section, searched, query_.limit, may_match, select));
   return groups;
 }
 
-Task<Status> ManifestRowReader::read_slice(SelectedGroup& group, MatchLimit limit,
-                                           std::size_t& match_count) {
+Task<Status> ManifestRowReader::read_slice(SelectedGroup& group, std::size_t& match_count) {
   const Block& block = *group.block;
   const RowGroup& row_group = *group.row_group;
   absl::InlinedVector<ChunkLocation, 16> chunks;
@@ -225,7 +215,6 @@ Task<Status> ManifestRowReader::read_slice(SelectedGroup& group, MatchLimit limi
     group.absent_columns = encode_absent_columns(block);
   // A column that the block does not store selects no rows here. The asking server applies it.
   RowSelector selector = query_.make_selector(row_group.first_key, row_group.last_key);
-  selector.limit = limit;
   const auto is_absent = [&](std::size_t position) { return chunks[position].size == 0; };
   const bool lacks_key = std::ranges::any_of(selector.key_positions, is_absent);
   if (lacks_key)
@@ -235,7 +224,7 @@ Task<Status> ManifestRowReader::read_slice(SelectedGroup& group, MatchLimit limi
     selector.filter_values = {};
   const SliceRequest slice{block, row_group, chunks, selector};
   CO_ASSIGN_OR_RETURN(
-      group.slice, co_await read_cached_slice(cache_, slice, request_.placement, request_.options));
+      group.slice, co_await read_cached_slice(cache_, slice, request_.placement, request_.context));
   is_declined_ |= group.slice.empty();
   if (!is_declined_ && !lacks_key) match_count += get_slice_row_count(group.slice);
   co_return Status();

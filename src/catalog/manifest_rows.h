@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <optional>
 #include <span>
 #include <string>
 
@@ -24,26 +23,24 @@ struct RowRequest {
   KeyRange bounds;
   /// Only the first available owner reads the store, so that the pool caches a miss once.
   Placement placement;
-  RequestOptions options;
+  ReadContext context;
 };
 
 /// Reads the manifests of one request, concurrently or not. Used from one thread at a time. Its
 /// arguments must outlive it.
 ///
-/// A read appends one result of a `FragmentReply` to `output`, and returns the number of its rows
-/// that certainly match. `limit` replaces that of the query.
+/// A read appends one result of a `FragmentReply` to `output`.
 class ManifestRowReader {
  public:
   ManifestRowReader(ObjectCache& cache, const RowRequest& request, std::size_t manifest_count);
 
-  /// Appends nothing and returns nothing, unless the rows are in a few resident pages that can be
-  /// read without waiting. `read_rows` tries this too.
-  std::optional<std::size_t> find_rows(const ManifestEntry& manifest, MatchLimit limit,
-                                       std::string& output);
+  /// Appends nothing and returns false, unless the rows are in a few resident pages that `pieces`
+  /// can read without waiting.
+  bool find_rows(PieceReader& pieces, const ManifestEntry& manifest, std::string& output);
 
-  /// Asks peers only for row groups. Keeps the code of an error. The task refers to its arguments.
-  Task<Result<std::size_t>> read_rows(const ManifestEntry& manifest, MatchLimit limit,
-                                      std::string& output);
+  /// Follows a call of `find_rows` that has failed with the same arguments, to which the task
+  /// refers. Asks peers only for row groups. Keeps the code of an error.
+  Task<Status> read_rows(PieceReader& pieces, const ManifestEntry& manifest, std::string& output);
 
   /// True once the request would read too much. Every output is then incomplete.
   bool is_declined() const { return is_declined_; }
@@ -59,9 +56,7 @@ class ManifestRowReader {
 
   using SelectedGroups = absl::InlinedVector<SelectedGroup, 1>;
 
-  std::optional<std::size_t> read_resident_rows(PieceReader& reader, const ManifestEntry& manifest,
-                                                MatchLimit limit, std::string& output);
-  /// Enables `read_resident_rows` for `manifest`, if one of `groups` is resident.
+  /// Enables `find_rows` for `manifest`, if one of `groups` is resident.
   Status cache_runs(const ManifestEntry& manifest, const Manifest& section,
                     const SelectedGroups& groups);
   /// Returns a proto::AbsentColumns, or no bytes if `block` stores all columns of the query.
@@ -71,10 +66,9 @@ class ManifestRowReader {
   }
   bool may_match_filter(const auto& summaries) const;
   /// Returns them in the direction of `limit`.
-  Result<SelectedGroups> select_row_groups(const std::shared_ptr<const Manifest>& section,
-                                           MatchLimit limit);
+  Result<SelectedGroups> select_row_groups(const std::shared_ptr<const Manifest>& section);
   /// Adds the rows that certainly match to `match_count`.
-  Task<Status> read_slice(SelectedGroup& group, MatchLimit limit, std::size_t& match_count);
+  Task<Status> read_slice(SelectedGroup& group, std::size_t& match_count);
 
   ObjectCache& cache_;
   const RowRequest& request_;

@@ -91,6 +91,9 @@ class TableScan {
   /// For a caller that reads the row groups by itself. `batch` has all rows of `get_columns()`.
   ObjectCache& get_cache() const { return *cache_; }
   const Interruption* find_interruption() const { return cache_.find_interruption(); }
+  ReadContext make_context(RequestClass request_class) const {
+    return cache_.make_context({request_class});
+  }
   const BlockReader& get_reader() const { return reader_; }
   std::span<const ColumnId> get_columns() const { return query_.columns; }
   Placement compute_placement(const RowGroupLocation& location) const;

@@ -1,13 +1,16 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 
 #include "common/clock.h"
+#include "common/identifiers.h"
+#include "common/read_account.h"
 #include "common/result.h"
 
 namespace fenceline {
 
-/// Tells a running statement that it must end. Thread-safe.
+/// Tells a running statement that it must end, and names the account of its waits. Thread-safe.
 struct Interruption {
   /// Errors: kQueryCanceled.
   [[nodiscard]] Status check() const {
@@ -20,8 +23,16 @@ struct Interruption {
     return {};
   }
 
+  /// Records a wait that ends now. See `ReadAccount::record_wait`.
+  void record_wait(WaitReason reason, TimePoint start_time) const {
+    if (account) account->record_wait(reason, start_time, Clock::now());
+  }
+
   std::atomic<bool> is_canceled = false;
   std::atomic<Deadline> deadline = kNoDeadline;
+  /// These two are set before the first statement of a session, and for no other work.
+  UserId user;
+  std::shared_ptr<ReadAccount> account;
 };
 
 }  // namespace fenceline

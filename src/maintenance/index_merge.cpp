@@ -304,8 +304,9 @@ Task<Result<bool>> is_segment_damaged(ObjectCache& cache, TableId table, ObjectR
   // The cache reports every failed read as a serialization failure.
   const Extent extent = object.get_extent();
   const ByteRange range{0, extent.size};
-  const Result<SharedBytes> bytes = co_await cache.get_local_reader().read_unverified_range(
-      extent.object, range, RequestClass::kCollection, table);
+  const ReadContext context{RequestClass::kCollection};
+  const Result<SharedBytes> bytes =
+      co_await cache.get_local_reader().read_unverified_range(extent.object, range, context, table);
   const Status status = bytes.and_then(
       [&](const SharedBytes& stored) { return verify_extent(extent, stored.get_view()); });
   if (status || !is_object_damage(status.error())) co_return std::unexpected(segment.error());

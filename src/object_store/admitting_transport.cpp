@@ -26,10 +26,12 @@ class AdmittingTransport final : public HttpTransport {
       wait = admit_request(request, Clock::now());
     }
     if (!wait) {
+      request.options.record_wait(WaitReason::kQuota, arrival_time);
       refusal_count_.Increment();
       co_return std::unexpected(wait.error());
     }
     if (*wait > Duration::zero()) co_await sleep_for(*wait);
+    if (is_delayed) request.options.record_wait(WaitReason::kQuota, arrival_time);
     if (request_class == RequestClass::kFill) fill_count_.Increment();
     const TimePoint send_time = Clock::now();
     std::optional<HttpRequest> delayed_request;

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "common/bytes.h"
 #include "common/identifiers.h"
+#include "common/read_account.h"
 #include "common/result.h"
 #include "common/task.h"
 
@@ -28,12 +30,28 @@ constexpr bool is_background(RequestClass request_class) {
   return request_class >= RequestClass::kScan;
 }
 
-struct RequestOptions {
+/// For whom and until when a read is made. It reaches every tier, the owners and the store client.
+/// See journal/read-path.md.
+struct ReadContext {
+  bool is_abandoned() const { return account && account->is_abandoned(); }
+  /// Records a wait that ends now. See `ReadAccount::record_wait`.
+  void record_wait(WaitReason reason, TimePoint start_time, const ReadCosts& parts = {}) const {
+    if (account) account->record_wait(reason, start_time, Clock::now(), parts);
+  }
+
   RequestClass request_class = RequestClass::kLookup;
   Deadline deadline = kNoDeadline;
   /// The user whose statement needs the request, or 0 for the work of a server itself.
   UserId user;
+  /// A request that repeats another one, such as at a second owner, has one fewer, and passes that
+  /// on to the requests that it causes. At 0, the cache repeats none.
+  std::uint8_t spare_attempt_count = 2;
+  /// Null unless somebody collects the costs.
+  std::shared_ptr<ReadAccount> account;
 };
+
+/// The store's client takes the same fields for writes.
+using RequestOptions = ReadContext;
 
 struct ByteRange {
   std::uint64_t offset = 0;

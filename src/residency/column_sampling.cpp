@@ -74,7 +74,7 @@ Task<Result<std::vector<ColumnSize>>> measure_column_sizes(CacheReader cache,
       continue;
     }
     CO_ASSIGN_OR_RETURN(const SharedBytes bytes, co_await cache->get_local_reader().read_uncached(
-                                                     group.extent, RequestClass::kFill));
+                                                     group.extent, {RequestClass::kFill}));
     CO_ASSIGN_OR_RETURN(const std::string piece, pack_piece(layout, {&group, 1}, bytes.get_view()));
     add_packed_sizes(layout, piece, sizes);
   }

@@ -52,12 +52,14 @@ std::unexpected<Error> make_unavailable_error(const PieceId& piece, std::string_
 }
 
 PeerRequest make_range_request(const PieceId& piece) {
-  return {PeerRequestKind::kResidentRange, RequestClass::kFill,
+  return {PeerRequestKind::kResidentRange,
+          {RequestClass::kFill},
           encode_extent_request({piece.object, piece.offset, piece.size})};
 }
 
 PeerRequest make_packed_piece_request(const BlockPiece& piece) {
-  return {PeerRequestKind::kPackedPiece, RequestClass::kFill,
+  return {PeerRequestKind::kPackedPiece,
+          {RequestClass::kFill},
           piece.layout.encode_layout() + make_range_request(piece.id).body};
 }
 
@@ -126,7 +128,8 @@ Task<Result<SharedBytes>> FillFetcher::derive_section(const FillSource& source) 
   // No peer has the section of a new commit yet.
   for (const MemberId peer : source.is_refill ? source.range->peers : MemberIds()) {
     PeerRequest request{
-        PeerRequestKind::kDerivedPiece, RequestClass::kFill,
+        PeerRequestKind::kDerivedPiece,
+        {RequestClass::kFill},
         encode_extent_request({piece.object, piece.offset, piece.size, piece.fingerprint})};
     const PeerReply reply = co_await cache_.get_pool().ask_member(peer, std::move(request));
     if (!reply || !*reply || reply->value().size() == 0) continue;

@@ -234,7 +234,7 @@ Task<bool> StagedLoader::wait_for_load(ObjectId object) {
 }
 
 Task<std::optional<SharedBytes>> StagedLoader::read_staged_extent(Extent extent,
-                                                                  RequestClass request_class) {
+                                                                  ReadContext context) {
   static auto& read_count = get_cache_read_counter("staged");
   const auto has_extent = [&](const PeerReply& reply) {
     const bool is_valid = reply && *reply && verify_extent(extent, (*reply)->get_view());
@@ -243,7 +243,7 @@ Task<std::optional<SharedBytes>> StagedLoader::read_staged_extent(Extent extent,
   };
   const CachePool& pool = cache_.get_pool();
   if (const std::optional<Placement> placement = find_placement(extent.object)) {
-    const PeerRequest request{PeerRequestKind::kResidentRange, request_class,
+    const PeerRequest request{PeerRequestKind::kResidentRange, context,
                               encode_extent_request(extent)};
     // This races a late owner with the other one, but does not tell which has answered.
     PeerReply reply = co_await pool.ask_owner(*placement, request);

@@ -53,7 +53,7 @@ class StagedLoader {
   /// Returns empty bytes unless the disk has them.
   Task<Result<SharedBytes>> read_own_extent(Extent extent, RequestClass request_class);
   /// See `LocalReader::StagedSource`.
-  Task<std::optional<SharedBytes>> read_staged_extent(Extent extent, RequestClass request_class);
+  Task<std::optional<SharedBytes>> read_staged_extent(Extent extent, ReadContext context);
   Task<> run_loop();
   Task<> run_load(StagingLoad load);
   Task<bool> load_object(StagingLoad load);

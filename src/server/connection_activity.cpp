@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "common/server_time.h"
 #include "common/utf8.h"
 #include "pgwire/backend_messages.h"
@@ -77,6 +79,14 @@ void ConnectionActivity::log_duration(char message_type) {
   spdlog::info("pid={} user={} duration: {:.3f} ms  {}: {}", status_.identity.process_id,
                status_.identity.user, Milliseconds(duration).count(), kStepNames[step],
                redact_statement(query_ ? *query_ : label_->text, kMaxMonitoredTextSize));
+  const ReadCosts costs = session_.get_interruption().account->get_costs();
+  if (costs == ReadCosts()) return;
+  std::string waits;
+  for (const auto [name, wait] : std::views::zip(kWaitReasonNames, costs.waits)) {
+    if (wait > Duration()) waits += fmt::format("{}={:.3f} ms ", name, Milliseconds(wait).count());
+  }
+  spdlog::info("pid={} user={} waits: {}store_requests={}", status_.identity.process_id,
+               status_.identity.user, waits, costs.store_request_count);
 }
 
 void ConnectionActivity::record_error(const Error& error) {

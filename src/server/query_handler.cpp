@@ -178,8 +178,9 @@ Task<Status> QueryHandler::run() {
     is_skipping_ = !status;
     if (frame.type == 'Q' || frame.type == 'S' || frame.type == 'F') {
       append_ready();
-      const Duration latency = Clock::now() - request_start_time_;
-      record_statement_latency(latency);
+      const TimePoint now = Clock::now();
+      const Duration latency = now - request_start_time_;
+      record_statement_latency(latency, session_.get_interruption().account->take_costs(now));
       activity_.end_request(latency);
       // Without further input, `read_frame` flushes at once.
       if (!socket_.get_input().empty()) socket_.schedule_flush();

@@ -1,6 +1,8 @@
-// Input: a fragment request, a fragment, the weights of a slice, or a result with totals.
+// Input: a fragment request, a fragment, the weights of a slice, a result with totals, or a record
+// of an index probe.
 
 #include "catalog/fragment_request.h"
+#include "catalog/probe_request.h"
 #include "catalog/slice_totals.h"
 #include "common/record_codec.h"
 #include "fuzzer.h"
@@ -12,6 +14,12 @@ void check_input(std::string_view input) {
     const std::string bytes = encode_fragment_request(*request);
     FENCELINE_ASSERT(decode_fragment_request(bytes).transform(encode_fragment_request) == bytes);
   }
+  if (const auto bytes = decode_probe_request(input).transform(encode_probe_request))
+    FENCELINE_ASSERT(decode_probe_request(*bytes).transform(encode_probe_request) == *bytes);
+  if (const auto bytes = decode_index_probe(input).transform(encode_index_probe))
+    FENCELINE_ASSERT(decode_index_probe(*bytes).transform(encode_index_probe) == *bytes);
+  for (RecordReader reply(input); const auto locator = read_probe_locator(reply);)
+    FENCELINE_ASSERT(locator->first.size() + locator->last.size() < input.size());
   if (RowBatch batch{.row_count = 3}; append_weights(input, batch) && !input.empty())
     FENCELINE_ASSERT(batch.columns.at(0)->size() == batch.row_count);
   TotalsCollector totals(std::array{ChunkType::kBoolean, ChunkType::kWideDecimal});

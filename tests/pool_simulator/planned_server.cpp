@@ -162,7 +162,7 @@ Task<> PlannedServer::copy_block(std::uint32_t block, MemberIds sources) {
   if (!bytes) {
     LocalReader& reader = server_.get_cache().get_local_reader();
     const Result<SharedBytes> stored =
-        co_await reader.read_uncached(get_extent(block), RequestClass::kFill);
+        co_await reader.read_uncached(get_extent(block), {RequestClass::kFill});
     if (!stored) co_return;
   }
   ++environment_.statistics[bytes ? "peer_fills" : "store_fills"];
@@ -179,7 +179,7 @@ void PlannedServer::handle_announcement(const Announcement& announcement) {
 Task<> PlannedServer::stage_object(ObjectReference object) {
   LocalReader& reader = server_.get_cache().get_local_reader();
   const Result<SharedBytes> bytes =
-      co_await reader.read_uncached(object.get_extent(), RequestClass::kFill);
+      co_await reader.read_uncached(object.get_extent(), {RequestClass::kFill});
   if (bytes) staged_blocks_.insert(object.id.counter);
   staged_objects_.finish_load(object.id, bytes.has_value());
 }
@@ -187,7 +187,7 @@ Task<> PlannedServer::stage_object(ObjectReference object) {
 Task<std::optional<SharedBytes>> PlannedServer::read_from_disk_of(MemberId member,
                                                                   std::uint32_t block,
                                                                   RequestClass request_class) {
-  PeerRequest request{PeerRequestKind::kResidentRange, request_class, std::to_string(block)};
+  PeerRequest request{PeerRequestKind::kResidentRange, {request_class}, std::to_string(block)};
   const PeerReply reply = co_await get_pool().ask_member(member, std::move(request));
   if (!reply || !*reply || !verify_extent(get_extent(block), reply->value().get_view()))
     co_return std::nullopt;
@@ -204,8 +204,7 @@ Task<> PlannedServer::check_lookup(std::optional<std::size_t> table, std::uint32
   const RequestOptions options{RequestClass::kLookup};
   PeerReply reply;
   if (table) {
-    PeerRequest request{PeerRequestKind::kFragment, options.request_class,
-                        fmt::format("{} {}", *table, block)};
+    PeerRequest request{PeerRequestKind::kFragment, options, fmt::format("{} {}", *table, block)};
     reply = co_await get_pool().ask_owner(make_placement(*table, 2), std::move(request));
     if (!reply) reply = co_await evaluate_lookup(*table, block, options);
   } else {

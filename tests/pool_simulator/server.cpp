@@ -36,7 +36,7 @@ Task<Result<SharedBytes>> answer_derived_request(ObjectCache& cache, std::string
 /// Takes the path of a lookup's fragment: to the owner, which may ask a further server for extents.
 Task<Result<SharedBytes>> read_derived(ObjectCache& cache, Placement placement, std::string body,
                                        RequestOptions options) {
-  PeerRequest request{PeerRequestKind::kFragment, options.request_class, body};
+  PeerRequest request{PeerRequestKind::kFragment, options, body};
   PeerReply reply = co_await cache.get_pool().ask_owner(placement, std::move(request));
   if (reply) co_return *std::move(reply);
   co_return co_await answer_derived_request(cache, std::move(body), options);

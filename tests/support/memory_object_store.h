@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "common/object_reference.h"
 #include "object_store/s3_store.h"
@@ -25,7 +26,17 @@ class MemoryObjectStore final : public ObjectStore {
   /// Includes the reads that failed or are still delayed.
   std::size_t get_read_count() const { return read_count_; }
 
-  Task<Result<ObjectContent>> read_object(std::string key, RequestOptions) override {
+  /// Returns the users of the reads since the last call.
+  std::set<UserId> take_users() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(users_, {});
+  }
+
+  Task<Result<ObjectContent>> read_object(std::string key, RequestOptions options) override {
+    {
+      const std::scoped_lock lock(mutex_);
+      users_.insert(options.user);
+    }
     ++read_count_;
     if (before_read) CO_RETURN_IF_ERROR(co_await before_read());
     const std::scoped_lock lock(mutex_);
@@ -83,6 +94,7 @@ class MemoryObjectStore final : public ObjectStore {
 
   std::mutex mutex_;
   std::map<std::string, ObjectContent> objects_;
+  std::set<UserId> users_;
   std::uint64_t write_count_ = 0;
   std::atomic<std::size_t> read_count_ = 0;
 };

@@ -39,7 +39,7 @@ class QuerySource final : public ExportSource {
   std::function<Task<Result<std::optional<RowBatch>>>()> fetch_batch_;
 };
 
-Task<> read_block(ObjectCache& cache, std::shared_ptr<const Block> block,
+Task<> read_block(CacheReader cache, std::shared_ptr<const Block> block,
                   AsyncValue<Result<SharedBytes>> bytes) {
   const RequestOptions options{RequestClass::kScan};
   Result<SharedBytes> result =
@@ -123,7 +123,8 @@ class TableSource final : public ExportSource {
       const BlockRead& read = reads_.emplace_back(
           unread_blocks_.front(), unread_blocks_.front()->row_groups, std::move(memory));
       unread_blocks_.pop_front();
-      spawn_task(executor, read_block(cache_, read.block, read.bytes));
+      spawn_task(executor, read_block({cache_, scan_.make_context(RequestClass::kScan)}, read.block,
+                                      read.bytes));
     }
     co_return Status();
   }

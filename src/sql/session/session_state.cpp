@@ -1,5 +1,7 @@
 #include "sql/session/session_state.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "catalog/catalog.h"
@@ -42,6 +44,7 @@ SessionState::SessionState(const SessionServices& session_services,
       planner(*services.planner),
       sequences(std::make_shared<SessionSequences>(services.sequences)),
       settings(make_initial_settings(services, identity)),
+      activity(identity.login_id.value_or(UserId())),
       statement_cache(kStatementCacheCapacity),
       statements(kStatementKind),
       transaction(services, settings, *sequences, *activity.get_interruption(),
@@ -151,6 +154,12 @@ Task<Status> SessionState::wait_for_required_lsn() {
 }
 
 Task<Status> SessionState::wait_for_freshness() {
+  if (!lacks_required_lsn() && services.replication.check_staleness()) co_return Status();
+  // A stopped loop can destroy this task after the session.
+  const absl::Cleanup record_wait = [interruption = activity.get_interruption(),
+                                     start_time = Clock::now()] {
+    interruption->record_wait(WaitReason::kReplay, start_time);
+  };
   if (lacks_required_lsn()) CO_RETURN_IF_ERROR(co_await wait_for_required_lsn());
   if (services.replication.check_staleness()) co_return Status();
   co_return co_await run_interruptibly(services.replication.wait_for_confirmation(),

@@ -11,6 +11,12 @@ namespace fenceline {
 /// The start time, the deadline and the cancellation of the statement in progress.
 class StatementActivity {
  public:
+  /// The statements' reads are made for `user`.
+  explicit StatementActivity(UserId user) {
+    interruption_->user = user;
+    interruption_->account = std::make_shared<ReadAccount>();
+  }
+
   /// A zero `timeout` is disabled. A cancel request that arrived in an idle period is discarded.
   void start(std::chrono::milliseconds timeout) {
     start_time_ = get_server_time();

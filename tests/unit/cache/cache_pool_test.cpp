@@ -25,6 +25,11 @@ const std::string kSecret(32, 's');
 
 Task<Result<SharedBytes>> return_result(Result<SharedBytes> result) { co_return result; }
 
+Task<Status> store_read_result(Task<Result<SharedBytes>> read, Result<SharedBytes>& result) {
+  result = co_await std::move(read);
+  co_return Status();
+}
+
 /// One server's cache on a loopback socket. It has its own copy of the store, to count its reads.
 struct Node {
   explicit Node(const PeerTimeouts& timeouts, const std::string& secret = kSecret,
@@ -34,6 +39,7 @@ struct Node {
       store.put_object(make_test_object(index));
     }
     const auto answer = [this](const std::string& body, RequestOptions options) {
+      first_context.set(options);
       ++served_count;
       return forced_reply ? return_result(*forced_reply)
                           : cache.answer_extent_request(body, options);
@@ -84,6 +90,7 @@ struct Node {
   CachePool& pool = cache.get_pool();
   NetworkAddress address;
   std::atomic<std::size_t> served_count = 0;
+  AsyncValue<ReadContext> first_context;
   std::optional<Result<SharedBytes>> forced_reply;
 };
 
@@ -230,6 +237,66 @@ TEST_F(CachePoolTest, hedges_to_the_second_copy_and_demotes_a_frozen_owner_until
   });
 }
 
+TEST_F(CachePoolTest, cancels_the_request_that_loses_a_race) {
+  start_nodes(3, kHedgingTimeouts);
+  const AsyncValue<Status> release;
+  nodes_[1]->store.before_read = [release] { return release.wait(); };
+  EXPECT_EQ(expect_ok(read_from_owners(0, 2)), make_test_object(0).bytes);
+  const ReadContext loser = run_to_completion(nodes_[1]->first_context.wait());
+  const ReadContext winner = run_to_completion(nodes_[2]->first_context.wait());
+  wait_until([&] { return loser.is_abandoned(); });
+  EXPECT_FALSE(winner.is_abandoned());
+  EXPECT_EQ(winner.spare_attempt_count, loser.spare_attempt_count - 1);
+  release.set({});
+}
+
+TEST_F(CachePoolTest, asks_no_second_owner_without_a_spare_attempt) {
+  start_nodes(3);
+  expect_ok(read_from_owners(0, 2));
+  nodes_[1]->force_reply(make_error(ErrorCode::kUnavailable, "cannot reach the store"));
+  const Extent extent = make_test_object(1).reference.get_extent();
+  const PeerRequest request{.context = {.spare_attempt_count = 0},
+                            .body = encode_extent_request(extent)};
+  Node& client = *nodes_[0];
+  EXPECT_FALSE(
+      block_on(client.loop.get_executor(), client.pool.ask_owner(make_placement(2), request)));
+  EXPECT_EQ(nodes_[2]->served_count, 0);
+}
+
+TEST_F(CachePoolTest, starts_no_read_that_is_abandoned_or_has_expired) {
+  start_nodes(1);
+  const ReadContext abandoned{.account = std::make_shared<ReadAccount>()};
+  abandoned.account->abandon();
+  Node& node = *nodes_[0];
+  const Extent extent = make_test_object(0).reference.get_extent();
+  for (const ReadContext& context : {abandoned, ReadContext{.deadline = Clock::now()}}) {
+    EXPECT_EQ(get_error_code(block_on(node.loop.get_executor(), node.read_extent(extent, context))),
+              ErrorCode::kTimeout);
+  }
+  expect_ok(node.read_object(1));
+  EXPECT_EQ(node.store.get_read_count(), 1);
+}
+
+TEST_F(CachePoolTest, repeats_a_shared_read_that_the_quota_of_another_user_has_refused) {
+  start_nodes(1);
+  Node& node = *nodes_[0];
+  node.store.before_read = [&node] {
+    const bool is_refused = node.store.take_users().contains(UserId{1});
+    return make_ready_task(is_refused ? make_error(ErrorCode::kThrottled, "no quota") : Status());
+  };
+  const Extent extent = make_test_object(0).reference.get_extent();
+  std::array<Result<SharedBytes>, 3> results;
+  const auto read = [&](std::size_t index) {
+    return store_read_result(node.read_extent(extent, {.user = UserId{index < 2 ? 1U : 2U}}),
+                             results[index]);
+  };
+  expect_ok(block_on(node.loop.get_executor(), run_concurrently(results.size(), 3, read)));
+  EXPECT_EQ(get_error_code(results[0]), ErrorCode::kThrottled);
+  EXPECT_EQ(get_error_code(results[1]), ErrorCode::kThrottled);
+  EXPECT_EQ(expect_ok(results[2]), make_test_object(0).bytes);
+  EXPECT_EQ(node.store.get_read_count(), 2);
+}
+
 TEST_F(CachePoolTest, prefers_a_distant_copy_to_a_near_one_that_is_still_loading) {
   start_nodes(3);
   nodes_[1]->pool.set_loading(true);
@@ -332,7 +399,7 @@ TEST_F(CachePoolTest, ends_all_lookups_of_an_owner_once_one_finds_it_silent) {
   const PeerClient::PendingRequest first = client->start_request({});
   const PeerClient::PendingRequest second = client->start_request({});
   EXPECT_FALSE(block_on(nodes_[0]->loop.get_executor(),
-                        PeerClient::finish_request(client, first, kNoDeadline)));
+                        PeerClient::finish_request(client, first, {}, kNoDeadline)));
   EXPECT_TRUE(second.reply.is_set());
 }
 

@@ -60,7 +60,7 @@ TEST_F(ChunkReadsTest, nearby_extents_share_a_store_request_and_enter_no_cache) 
   std::vector<ChunkRead> reads;
   for (const std::uint64_t offset : {9000U, 2U << 20, 0U})
     reads.push_back({make_extent(offset), {{500, 10}, {3, 4}}});
-  expect_ok(run_to_completion(read_stored_chunks(reader_, reads)));
+  expect_ok(run_to_completion(read_stored_chunks(reader_, reads, {RequestClass::kScan})));
   EXPECT_EQ(store_.get_read_count(), 2);
   for (const ChunkRead& read : reads) {
     const std::uint64_t offset = read.extent.offset;
@@ -76,7 +76,8 @@ TEST_F(ChunkReadsTest, fails_if_a_byte_outside_the_chunks_is_corrupt_in_the_stor
   std::string bytes(object_.bytes.get_view());
   bytes[900] ^= 1;
   store_.put_object(make_stored_object(object_.reference.id, std::move(bytes)));
-  const Status status = run_to_completion(read_stored_chunks(reader_, reads));
+  const Status status =
+      run_to_completion(read_stored_chunks(reader_, reads, {RequestClass::kScan}));
   ASSERT_FALSE(status);
   EXPECT_EQ(status.error().code, ErrorCode::kCorruptData);
 }

@@ -49,7 +49,7 @@ Task<Result<SharedBytes>> answer_request(const Exchange& exchange) {
 Task<> send_request(CachePool& client, Exchange& exchange) {
   const Request& request = exchange.request;
   const Placement placement;
-  PeerRequest message{request.kind, request.request_class, request.body};
+  PeerRequest message{request.kind, {request.request_class}, request.body};
   exchange.reply = co_await client.ask_owner(placement, std::move(message));
 }
 

@@ -13,6 +13,7 @@
 #include "support/memory_object_store.h"
 #include "support/result_matchers.h"
 #include "support/store_sink.h"
+#include "support/waiting.h"
 
 namespace fenceline {
 namespace {
@@ -48,7 +49,10 @@ class FragmentTest : public testing::Test {
     table_->table_id = kTableId;
     const auto answer = [this](std::string body, RequestOptions options) {
       ++message_count_;
-      return answer_fragment_request(owner_, std::move(body), options);
+      first_context_.set(options);
+      PeerAnswer result = answer_fragment_request(owner_, std::move(body), std::move(options));
+      if (!std::holds_alternative<Result<SharedBytes>>(result)) ++task_count_;
+      return result;
     };
     serve_peers(network_, {{PeerRequestKind::kFragment, answer}}, owner_.get_pool());
     client_.get_pool().set_members(std::array{PoolMember{{"owner", 1}}}, {{"client", 1}});
@@ -102,7 +106,7 @@ class FragmentTest : public testing::Test {
     return rows;
   }
 
-  std::vector<Row> read_keys(ObjectCache& cache, const ScanConstraints& constraints,
+  std::vector<Row> read_keys(CacheReader cache, const ScanConstraints& constraints,
                              MatchLimit limit, bool is_merged) {
     const LookupOrder order = is_merged ? LookupOrder{{0, 1}} : LookupOrder();
     TableScan scan(cache, table_, kColumns, constraints);
@@ -145,6 +149,9 @@ class FragmentTest : public testing::Test {
   /// In the order of a scan.
   std::vector<Row> rows_;
   std::atomic<std::size_t> message_count_ = 0;
+  /// The messages that the owner could not answer at once.
+  std::atomic<std::size_t> task_count_ = 0;
+  AsyncValue<ReadContext> first_context_;
 };
 
 TEST_F(FragmentTest, returns_each_row_once_and_in_order_for_any_split_keys) {
@@ -256,11 +263,70 @@ TEST_F(FragmentTest, asks_only_the_owner_of_the_first_range_for_a_page) {
   EXPECT_EQ(message_count_, 1);
 }
 
+TEST_F(FragmentTest, reads_for_the_user_of_the_statement_and_reports_the_waits_of_the_owner) {
+  ScanConstraints constraints;
+  constraints.add_comparison(kAccount, Comparison::kEqual, std::int64_t{300});
+  ObjectCache own_cache(store_, nullptr, {.slice_reads = SliceReads::kAlways});
+  ObjectCache row_group_cache(store_, nullptr, {.slice_reads = SliceReads::kNever});
+  for (ObjectCache* cache : {&client_, &own_cache, &row_group_cache}) {
+    const Interruption statement{.user = UserId{9}, .account = std::make_shared<ReadAccount>()};
+    store_.take_users();
+    const std::size_t initial_count = store_.get_read_count();
+    EXPECT_EQ(read_keys({*cache, &statement}, constraints, {}, false).size(),
+              kPartitionCount * kLinesPerAccount);
+    EXPECT_EQ(store_.take_users(), std::set{UserId{9}});
+    const ReadCosts costs = statement.account->get_costs();
+    EXPECT_EQ(costs.store_request_count, store_.get_read_count() - initial_count);
+    EXPECT_GT(costs[WaitReason::kStore], Duration());
+    EXPECT_EQ(costs[WaitReason::kPeer] > Duration(), cache == &client_);
+  }
+}
+
+TEST_F(FragmentTest, cancels_the_request_of_an_interrupted_statement) {
+  Interruption statement;
+  const AsyncValue<Status> release;
+  store_.before_read = [&statement, release] {
+    statement.is_canceled = true;
+    return release.wait();
+  };
+  ScanConstraints constraints;
+  constraints.add_comparison(kAccount, Comparison::kEqual, std::int64_t{300});
+  const TableScan scan({client_, &statement}, table_, kColumns, constraints);
+  std::optional<OwnerRows> slices;
+  EXPECT_EQ(
+      get_error_code(block_on(runtime_.get_io_executor(0),
+                              scan.read_slices(scan.get_partitions(), {}, slices).take_task())),
+      ErrorCode::kQueryCanceled);
+  const ReadContext context = run_to_completion(first_context_.wait());
+  wait_until([&] { return context.is_abandoned(); });
+  release.set({});
+  // This lookup joins the reads in progress, so they have ended when it has.
+  EXPECT_EQ(read_rows(constraints)->size(), kPartitionCount * kLinesPerAccount);
+  EXPECT_EQ(empty_store_.get_read_count(), 0);
+}
+
+TEST_F(FragmentTest, merges_results_that_are_at_hand_with_those_that_are_not) {
+  ScanConstraints constraints;
+  constraints.add_comparison(kAccount, Comparison::kEqual, std::int64_t{300});
+  const TableScan scan(client_, table_, kColumns, constraints);
+  const auto read_partitions = [&](const std::vector<std::size_t>& partitions) {
+    std::optional<OwnerRows> slices;
+    run_task(scan.read_slices(partitions, {}, slices).take_task());
+  };
+  read_partitions({1});
+  EXPECT_TRUE(read_rows(constraints) == filter_rows(constraints));
+  EXPECT_EQ(task_count_, 2);
+  // With one input, no end of a time slice can cause a task.
+  read_partitions({2});
+  EXPECT_EQ(message_count_, 3);
+  EXPECT_EQ(task_count_, 2);
+}
+
 TEST_F(FragmentTest, rejects_a_request_whose_positions_name_no_column) {
   const std::string body =
       encode_fragment_request({encode_fragment({.key_positions = {0}}, {}, {}, {})});
-  EXPECT_EQ(get_error_code(
-                block_on(runtime_.get_io_executor(0), answer_fragment_request(owner_, body, {}))),
+  EXPECT_EQ(get_error_code(block_on(runtime_.get_io_executor(0),
+                                    await_answer(answer_fragment_request(owner_, body, {})))),
             ErrorCode::kCorruptData);
 }
 

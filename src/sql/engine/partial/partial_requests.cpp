@@ -97,7 +97,8 @@ proto::PartialReply try_to_evaluate(LocalReader& reader, duckdb::DuckDB& databas
 
 Task<Result<std::optional<PartialAnswer>>> ask_for_partial_result(
     const CachePool& pool, MemberId owner, std::string_view plan,
-    std::span<const std::optional<Value>> constants, std::vector<const ChunkRead*> inputs) {
+    std::span<const std::optional<Value>> constants, std::vector<const ChunkRead*> inputs,
+    ReadContext context) {
   static auto& byte_count = get_counter("fenceline_partial_result_bytes_total",
                                         "Bytes of partial aggregates received from owners");
   proto::PartialRequest request;
@@ -107,7 +108,7 @@ Task<Result<std::optional<PartialAnswer>>> ask_for_partial_result(
     if (constant) encode_value(*constant, *column.mutable_constant());
   }
   for (const ChunkRead* read : inputs) encode_chunk_source(*read, *request.add_row_groups());
-  PeerRequest message{PeerRequestKind::kPartialAggregate, RequestClass::kScan,
+  PeerRequest message{PeerRequestKind::kPartialAggregate, std::move(context),
                       request.SerializeAsString()};
   const PeerReply bytes = co_await pool.ask_member(owner, std::move(message));
   proto::PartialReply reply;

@@ -28,7 +28,8 @@ struct PartialAnswer {
 /// answer, and never an error.
 Task<Result<std::optional<PartialAnswer>>> ask_for_partial_result(
     const CachePool& pool, MemberId owner, std::string_view plan,
-    std::span<const std::optional<Value>> constants, std::vector<const ChunkRead*> inputs);
+    std::span<const std::optional<Value>> constants, std::vector<const ChunkRead*> inputs,
+    ReadContext context);
 
 /// Returns a proto::PartialReply, which declines if the evaluation has not ended by
 /// `deadline`. Blocks on the disk. Errors: kCorruptData.

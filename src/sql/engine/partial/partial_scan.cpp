@@ -237,7 +237,8 @@ Task<bool> PartialScan::ask_owners(PartialWork& work) {
     inputs.reserve(indexes.size());
     for (const std::size_t index : indexes) inputs.push_back(&fetch.get_reads()[index]);
     requests.push_back(ask_for_partial_result(scan_.get_cache().get_pool(), owner, encoded_plan_,
-                                              constants, std::move(inputs)));
+                                              constants, std::move(inputs),
+                                              scan_.make_context(RequestClass::kScan)));
   }
   const auto answers = co_await await_all(std::move(requests), kMaxWorkCount);
   if (!answers) co_return false;

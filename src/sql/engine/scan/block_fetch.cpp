@@ -55,6 +55,7 @@ Task<> BlockFetch::fetch_chunks(std::shared_ptr<BlockFetch> previous) {
 
 Task<Status> BlockFetch::read_chunks(std::shared_ptr<BlockFetch> previous) {
   ObjectCache& cache = scan_.get_cache();
+  const ReadContext context = scan_.make_context(RequestClass::kScan);
   std::uint64_t size = 0;
   for (const ChunkRead& read : reads_) size += read.result ? 0 : read.get_chunks_size();
   CO_RETURN_IF_ERROR(memory_.resize(size));
@@ -70,12 +71,12 @@ Task<Status> BlockFetch::read_chunks(std::shared_ptr<BlockFetch> previous) {
   // An owner that gives no answer is bypassed, so the second attempt asks for another copy.
   for (int attempt = 0; attempt < 2 && cache.get_pool().has_peers(); ++attempt) {
     choose_owners();
-    const bool has_all_answers = co_await read_peer_chunks(cache.get_pool(), reads_);
+    const bool has_all_answers = co_await read_peer_chunks(cache.get_pool(), reads_, context);
     if (has_all_answers) break;
   }
   has_asked_owners_.set();
 
-  Status status = co_await read_stored_chunks(cache.get_local_reader(), reads_);
+  Status status = co_await read_stored_chunks(cache.get_local_reader(), reads_, context);
   if (!status && status.error().code != ErrorCode::kOutOfMemory)
     status = std::unexpected(make_retryable_error(status.error()));
   co_return status;

@@ -27,8 +27,11 @@ inline std::uint64_t count_table_rows(const TableVersion& table) {
 
 /// What DuckDB's planner has established about one scan.
 struct ScanBinding final : duckdb::TableFunctionData {
-  ScanBinding(ObjectCache& object_cache, const ScanSource& scan_source)
-      : cache(object_cache), source(scan_source) {
+  ScanBinding(ObjectCache& object_cache, const Interruption& statement,
+              const ScanSource& scan_source)
+      : cache(object_cache),
+        reader(cache, ReadContext{.user = statement.user, .account = statement.account}),
+        source(scan_source) {
     if (source.table) return;
     for (const DataType& type : source.column_types) {
       const ColumnId id{static_cast<std::uint32_t>(view_columns.size() + 1)};
@@ -42,7 +45,7 @@ struct ScanBinding final : duckdb::TableFunctionData {
 
   /// Requires `source.table`.
   TableScan create_scan(std::span<const ColumnId> columns) const {
-    return {cache, source.table, columns, constraints};
+    return {reader, source.table, columns, constraints};
   }
 
   std::uint64_t count_partition_rows() const {
@@ -62,6 +65,7 @@ struct ScanBinding final : duckdb::TableFunctionData {
   }
 
   ObjectCache& cache;
+  CacheReader reader;
   const ScanSource& source;
   /// Gives the columns of a view the IDs that `constraints` need.
   std::vector<ColumnDefinition> view_columns;

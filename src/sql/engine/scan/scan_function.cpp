@@ -40,7 +40,7 @@ unique_ptr<duckdb::FunctionData> bind_scan(ClientContext& context,
   }
   types.emplace_back(duckdb::LogicalType::BIGINT);
   names.emplace_back("rowid");
-  return duckdb::make_uniq<ScanBinding>(state.services.cache, source);
+  return duckdb::make_uniq<ScanBinding>(state.services.cache, *state.context.interruption, source);
 }
 
 void push_down_filters(ClientContext&, duckdb::LogicalGet& scan, duckdb::FunctionData* data,

@@ -107,7 +107,7 @@ class PhysicalScan final : public duckdb::PhysicalOperator {
       columns.push_back(source.table->definition->columns[index].id);
     for (const auto& limit : binding_.limits) limit->clear_rows();
     shared->reader = std::make_shared<MorselReader>(
-        TableScan(binding_.cache, source.table, columns, std::move(constraints)), binding_,
+        TableScan(binding_.reader, source.table, columns, std::move(constraints)), binding_,
         get_execution_state(context));
     // This selects the row groups before other threads would have to wait for that.
     shared->first_morsel = shared->reader->take_morsel();
