@@ -75,6 +75,43 @@ def test_report_runs_after_the_primary_is_lost_in_an_overload(cluster):
         assert reader.execute("SELECT max(value) FROM cold").fetchone() == (PARTITION_COUNT - 1,)
 
 
+def test_bulk_reader_is_refused_by_name_and_another_user_is_not(cluster):
+    with cluster.connect() as writer:
+        writer.execute(
+            """CREATE USER bulk PASSWORD 'bulk'; GRANT SELECT ON cold TO bulk;
+            CREATE TABLE recent (key int PRIMARY KEY, memo text);
+            INSERT INTO recent SELECT n, md5(n::text) FROM generate_series(1, 5000) n"""
+        )
+        reader = cluster.connect_after(writer)
+    # The first 503 stops the rise of the limit.
+    cluster.store.set_request_limit(REQUEST_LIMIT)
+    stop_event = threading.Event()
+    refusals = []
+
+    def run_lookups(first_key):
+        with cluster.connect("replica-1", user="bulk", password="bulk") as bulk_reader:
+            for key in itertools.cycle(range(first_key, PARTITION_COUNT, CLIENT_COUNT)):
+                if stop_event.is_set():
+                    return
+                try:
+                    bulk_reader.execute("SELECT value FROM cold WHERE key = %s", [key])
+                except psycopg.errors.SerializationFailure as error:
+                    refusals.append(str(error))
+
+    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        results = executor.map(run_lookups, range(CLIENT_COUNT))
+        try:
+            wait_until(lambda: len(refusals) > 4 * REQUEST_LIMIT)
+            for key in range(1, 51):
+                reader.execute("SELECT 1;" * 10)
+                query = "SELECT length(memo) FROM recent WHERE key = %s"
+                assert reader.execute(query, [key]).fetchall() == [(32,)]
+        finally:
+            stop_event.set()
+        list(results)
+    assert any('user "bulk" has exceeded its share' in message for message in refusals)
+
+
 def test_latest_reads_stay_within_the_limit(cluster):
     def count_requests():
         return sum(cluster.store.get_statistics()["requests"]["replica"].values())
