@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a profile on one machine, healthy and with zone faults, and prints each target's figure.
+"""Runs a profile on one machine, healthy and disturbed, and prints each target's figure.
 
 `load` writes the data to DIRECTORY/loaded. `run` starts a new cluster on a copy of it for each
 scenario. The exit status is 1 if an answer was wrong, a server ended outside its
@@ -16,19 +16,25 @@ import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
-from support.cluster_supervisor import UnexpectedExitError, supervise_cluster
-
-type Report = dict[str, Any]
+from benchmark_figures import (
+    Figure,
+    Report,
+    list_disturbance_figures,
+    list_fault_figures,
+    list_healthy_figures,
+    list_workload_figures,
+)
+from benchmark_time_table import format_time_table, record_usage
+from support.cluster_supervisor import UnexpectedExitError, read_process_names, supervise_cluster
 
 BUILD_DIRECTORY = Path(__file__).parents[1] / "build"
 STORE_REQUEST_LIMIT = 3500
 WARM_UP_QUERY_COUNT = 10_000_000
 #: The options of `fenceline-bench run`. A name ends with the number of the job that has the fault.
-SCENARIOS = {
+FAULT_SCENARIOS = {
     "healthy": [],
     **{
         f"{kind}-{job}": [f"--zone-fault={kind}", f"--fault-job={job}"]
@@ -38,77 +44,68 @@ SCENARIOS = {
     # The outage outlasts the default --ownership-grace-period of 5 minutes.
     "kill-long": ["--zone-fault=kill", "--outage=330", "--peak=360", "--after-job=80"],
 }
+#: Any other scenario joins disturbances, and optionally keys of `VARIANT_OPTIONS`, with "+".
+DISTURBANCES = (
+    *("noisy-user", "store-outage", "half-cut-zone", "overload", "bulk-load", "dashboard"),
+    *("unused-indexes", "slow-replica", "zone-freeze", "zone-kill", "bad-month-end"),
+)
+VARIANT_OPTIONS = {"stock": "--stock-client", "stall": "--stall-store"}
+DISTURBED_SCENARIOS = (
+    *DISTURBANCES,
+    *(
+        "store-outage+stall+stock",
+        "slow-replica+stock",
+        "zone-freeze+stock",
+        "zone-kill+stock",
+        "bad-month-end+stock",
+    ),
+)
+#: With these, the pool has the same share of the data as at full size.
+QUICK_DEFAULTS = {"replicas": 6, "scale": 0.15, "scenarios": ["healthy", *DISTURBED_SCENARIOS]}
+QUICK_LOAD_OPTIONS = ["--rows=85000000", "--load-connections=8"]
+QUICK_WARM_UP_QUERY_COUNT = 200_000
+QUICK_RUN_OPTIONS = {
+    "--warm-up-queries": QUICK_WARM_UP_QUERY_COUNT,
+    "--steady": 15,
+    "--control": 20,
+    "--recovery": 15,
+    "--ramp": 10,
+    "--peak": 25,
+    "--threads": 2,
+}
 
 
-class Figure(NamedTuple):
-    target: str
-    description: str
-    value: float
-    limit: float
-
-    def format_row(self) -> str:
-        verdict = "met" if self.value <= self.limit else "MISSED"
-        value = f"{self.value:.0f}" if self.value >= 100 else f"{self.value:.3g}"
-        return f"{self.target:9}{self.description:56}{value:>9} <= {self.limit:<7g}{verdict}"
-
-
-def list_workload_figures(report: Report) -> list[Figure]:
-    """These show whether a run carried the whole workload, with right answers."""
-    answers = report["answers"]
-    figures = [Figure("Answers", "Wrong or stale", answers["wrong"], 0)]
-    figures.append(Figure("Answers", "Failed with an error", answers["failed"], 0))
-    delay_ms = max(phase["client_start_delay"]["p99_ms"] for phase in report["phases"][1:])
-    figures.append(
-        Figure("Client", "p99 of its own delay, which is part of each wait, ms", delay_ms, 5)
+def check_scenario(name: str) -> str:
+    parts = set(name.split("+")) - VARIANT_OPTIONS.keys()
+    if name in FAULT_SCENARIOS or (parts and parts <= set(DISTURBANCES)):
+        return name
+    raise argparse.ArgumentTypeError(
+        f"expected one of {[*FAULT_SCENARIOS]}, or some of "
+        f"{[*DISTURBANCES, *VARIANT_OPTIONS]} joined with +, but got {name!r}"
     )
-    if "corrections" not in report:
-        return figures
-    warm_up, *_, last_phase = report["phases"]
-    end_seconds = last_phase["start_seconds"] + last_phase["seconds"]
-    timely_job_count = sum(
-        job["start_seconds"] + job["staging_seconds"] + job["seconds"] <= end_seconds
-        for job in report["jobs"]
-    )
-    corrections = report["corrections"]
-    omitted_count = corrections["scheduled"] - corrections["committed"]["count"]
-    rows = (
-        ("Warm-up queries omitted", max(WARM_UP_QUERY_COUNT - warm_up["queries"], 0), 0),
-        ("Jobs not completed under load", 2 - timely_job_count, 0),
-        ("Exports not completed", sum(not item["complete"] for item in report["exports"]), 0),
-        ("Corrections omitted, %", 100 * omitted_count / max(corrections["scheduled"], 1), 1),
-    )
-    return figures + [Figure("Workload", *row) for row in rows]
 
 
-def list_fault_figures(report: Report) -> list[Figure]:
-    healthy = report["availability"]["healthy_replicas"]
-    clients = report["availability"]["all_replicas"]
-    rows = (
-        ("Healthy replicas: lookups refused once", healthy["retried"], 0),
-        # Any of these might have been refused. The next row counts each as a query timeout.
-        ("Healthy replicas: attempts canceled before sending", healthy["canceled"], 0),
-        ("Healthy replicas: p99 of the worst second, ms", healthy["worst_second_p99_ms"], 100),
-        ("All clients: p99 of the worst 10 s, ms", clients["worst_10s_p99_ms"], 75),
-        ("All clients: p99 of the worst second, ms", clients["worst_second_p99_ms"], 250),
-    )
-    has_fault = "fault" in report and report["fault"]["lookups"]["count"] > 0
-    return [
-        *(Figure("T5", *row) for row in rows),
-        Figure("Workload", "Faults that did not occur under load", int(not has_fault), 0),
-    ]
+def list_scenario_options(arguments: argparse.Namespace, name: str) -> list[str]:
+    """Returns the options of `fenceline-bench run`, which accepts each only once."""
+    options = FAULT_SCENARIOS.get(name)
+    if options is None:
+        options = [VARIANT_OPTIONS.get(part, f"--disturbance={part}") for part in name.split("+")]
+    elif name != "healthy":
+        options = [*options, "--resend-after=0.05"]  # Only month-end has this default.
+    options = [*options, *arguments.run_options]
+    given_names = {option.partition("=")[0] for option in options}
+    quick_options = QUICK_RUN_OPTIONS.items() if arguments.quick else ()
+    return options + [f"{key}={value}" for key, value in quick_options if key not in given_names]
 
 
-def list_healthy_figures(report: Report) -> list[Figure]:
-    clients = report["availability"]["all_replicas"]
-    refused_percent = 100 * clients["retried"] / max(clients["lookups"], 1)
-    figures = [
-        Figure("T1", "p99 of the worst minute, ms", clients["worst_minute_p99_ms"], 50),
-        Figure("T1", "p99.9 of the worst minute, ms", clients["worst_minute_p999_ms"], 150),
-        Figure("T1", "Lookups refused once, %", refused_percent, 0.01),
-    ]
-    read_count = report["phases"][1]["demand_reads_per_answer"]
-    read_limit = 0.10 if "corrections" in report else 0.055
-    return [*figures, Figure("T3", "Reads on demand for each base query", read_count, read_limit)]
+def list_figures(arguments: argparse.Namespace, name: str, report: Report) -> list[Figure]:
+    if name in FAULT_SCENARIOS:
+        figures = list_healthy_figures(report) if name == "healthy" else list_fault_figures(report)
+    else:
+        names = (part for part in name.split("+") if part in DISTURBANCES)
+        figures = [figure for part in names for figure in list_disturbance_figures(report, part)]
+    query_count = QUICK_WARM_UP_QUERY_COUNT if arguments.quick else WARM_UP_QUERY_COUNT
+    return figures + list_workload_figures(report, query_count)
 
 
 @contextlib.contextmanager
@@ -121,7 +118,7 @@ def run_cluster(
         (arguments.server_bin or arguments.bin) / "fenceline",
         *(directory, "--store-profile=fast", *address, *options),
         log_directory=arguments.output / f"{arguments.profile}-{name}.logs",
-        allows_restarts=bool(SCENARIOS.get(name)),
+        allows_restarts=any(word in name for word in ("kill", "freeze", "bad-month-end")),
     ):
         yield
 
@@ -146,8 +143,21 @@ def load_data(arguments: argparse.Namespace) -> None:
     if directory.exists():
         sys.exit(f"{directory} exists; use the command run, or remove it")
     with run_cluster(arguments, "load", directory, "--replicas=0", "--standbys=0"):
-        options = ("load", *arguments.load_options)
+        options = (
+            "load",
+            *(arguments.load_options or (QUICK_LOAD_OPTIONS if arguments.quick else ())),
+        )
         subprocess.run(make_bench_command(arguments, directory, *options), check=True)
+
+
+def get_usage_path(arguments: argparse.Namespace, name: str) -> Path:
+    return Path(arguments.output, f"{arguments.profile}-{name}.usage.jsonl")
+
+
+def fetch_metrics_urls(arguments: argparse.Namespace, directory: Path) -> dict[str, str]:
+    command = [arguments.bin / "fenceline", "cluster", "status", "--json", "--dir", directory]
+    nodes = json.loads(subprocess.check_output(command))["nodes"]
+    return {node["name"]: f"{node['http_url']}/metrics" for node in nodes}
 
 
 def measure_scenario(arguments: argparse.Namespace, name: str) -> Report | None:
@@ -159,14 +169,24 @@ def measure_scenario(arguments: argparse.Namespace, name: str) -> Report | None:
         *("--", f"--store-request-limit={STORE_REQUEST_LIMIT * arguments.scale}"),
         *arguments.serve_options,
     )
-    options = ["run", f"--scale={arguments.scale}", f"--output={report_path}", *SCENARIOS[name]]
-    if name != "healthy":
-        options.append("--resend-after=0.05")  # Only month-end has this default.
+    options = [
+        "run",
+        f"--scale={arguments.scale}",
+        f"--output={report_path}",
+        *list_scenario_options(arguments, name),
+    ]
     with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as path:
         directory = Path(path)
         shutil.copytree(arguments.directory / "loaded", directory, dirs_exist_ok=True)
-        with run_cluster(arguments, name, directory, *cluster_options):
-            command = make_bench_command(arguments, directory, *options, *arguments.run_options)
+        with (
+            run_cluster(arguments, name, directory, *cluster_options),
+            record_usage(
+                get_usage_path(arguments, name),
+                lambda: read_process_names(directory),
+                fetch_metrics_urls(arguments, directory),
+            ),
+        ):
+            command = make_bench_command(arguments, directory, *options)
             exit_status = call_in_session(command, arguments.client_nice)
             print(f"{name}: fenceline-bench ended with {exit_status=}\n", flush=True)
     report: Report | None = json.loads(report_path.read_text() or "null")
@@ -183,10 +203,13 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
         size = "{replicas} replicas, scale {scale:g}".format_map(report) if report else "no report"
         print(f"\n{arguments.profile}, {name}: {size}")
         if report:
-            list_figures = list_healthy_figures if name == "healthy" else list_fault_figures
-            for figure in list_figures(report) + list_workload_figures(report):
+            for figure in list_figures(arguments, name, report):
                 print(figure.format_row())
-    print(f"\nThe reports and the servers' logs are in {arguments.output}.")
+        if report and "start_unix_seconds" in report:
+            usage_path = get_usage_path(arguments, name)
+            table_path = arguments.output / f"{arguments.profile}-{name}.time.md"
+            table_path.write_text(format_time_table(report, [usage_path]))
+    print(f"\nThe reports, their time tables and the servers' logs are in {arguments.output}.")
     return all(report and report["answers"]["wrong"] == 0 for report in reports.values())
 
 
@@ -196,7 +219,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, help="for the data; default: a temporary one")
     parser.add_argument("--output", type=Path, default=BUILD_DIRECTORY / "benchmark")
     parser.add_argument("--profile", choices=["month-end", "large-partitions"], default="month-end")
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument(
+        "--scenarios", nargs="+", type=check_scenario, help="default: all that the profile supports"
+    )
+    parser.add_argument(
+        "--quick", action="store_true", help="6 replicas, scale 0.15 and shorter phases"
+    )
     parser.add_argument("--scale", type=float, default=1, help="of the load and the store's limit")
     parser.add_argument("--bin", type=Path, default=BUILD_DIRECTORY / "bin")
     parser.add_argument("--server-bin", type=Path, help="of the servers to measure; default: --bin")
@@ -216,7 +244,16 @@ def parse_arguments() -> argparse.Namespace:
     ):
         help_text = f"further options of `{program} {name}`, in one argument"
         parser.add_argument(f"--{name}-options", type=shlex.split, default=[], help=help_text)
+    if parser.parse_args().quick:
+        parser.set_defaults(**QUICK_DEFAULTS)
     arguments = parser.parse_args()
+    is_month_end = arguments.profile == "month-end"
+    arguments.scenarios = arguments.scenarios or [
+        *FAULT_SCENARIOS,
+        *(DISTURBED_SCENARIOS if is_month_end else ()),
+    ]
+    if not is_month_end and (arguments.quick or set(arguments.scenarios) - FAULT_SCENARIOS.keys()):
+        parser.error("--quick and the disturbances require --profile month-end")
     if arguments.command != "all" and not arguments.directory:
         parser.error(f"the command {arguments.command} requires --directory")
     return arguments

@@ -1,7 +1,6 @@
 """Runs the profile month-end and the zone faults of fenceline-bench, at a reduced size."""
 
 import itertools
-import json
 import signal
 import subprocess
 import sys
@@ -11,22 +10,10 @@ from pathlib import Path
 import pytest
 from support.programs import BIN_DIRECTORY, choose_loopback_host
 from support.rewriting_proxy import start_rewriting_proxy
+from support.small_month_end import CLIENT_OPTIONS, DATA_OPTIONS, RUN_OPTIONS, get_report
 
 pytestmark = pytest.mark.emulator
 SCRIPT_PATH = Path(__file__).parents[2] / "scripts/benchmark_targets.py"
-DATA_OPTIONS = ["--seed=1", "--tables=6", "--months=14", "--rows=40000", "--load-connections=4"]
-CLIENT_OPTIONS = ["--rate=50", "--threads=1", "--connections=4", "--store-profile=fast"]
-RUN_OPTIONS = [
-    *("--warm-up-queries=200", "--steady=1", "--peak=1", "--ramp=0.5", "--peak-rate=50"),
-    *("--correction-rate=2", "--report-rate=5", "--overtime=120", *CLIENT_OPTIONS),
-]
-
-
-def get_report(*arguments, profile="month-end", expected_status=0):
-    command = [BIN_DIRECTORY / "fenceline-bench", f"--profile={profile}", "--json", *arguments]
-    result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == expected_status, result.stderr + result.stdout[:4000]
-    return json.loads(result.stdout)
 
 
 def run_with_proxy(cluster, server, original, replacement, expected_status):
@@ -203,6 +190,7 @@ def test_script_prints_each_target_beside_its_figure(tmp_path):
         text=True,
     )
     rows = [line.split() for line in output.splitlines() if line.endswith(("met", "MISSED"))]
-    assert [row[0] for row in rows if row[0].startswith("T")] == ["T1"] * 3 + ["T3"] + ["T5"] * 5
+    assert [row[0] for row in rows if row[0].startswith("T")] == ["T1"] * 4 + ["T3"] + ["T5"] * 5
     assert "Workload Warm-up queries omitted 9999800 <= 0 MISSED".split() in rows
     assert "Workload Faults that did not occur under load 0 <= 0 met".split() in rows
+    assert "| Replicas' I/O threads" in (tmp_path / "month-end-healthy.time.md").read_text()

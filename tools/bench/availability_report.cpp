@@ -1,7 +1,6 @@
 #include "bench/availability_report.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace fenceline::bench {
 namespace {
@@ -122,15 +121,13 @@ Json summarize_availability(std::span<const Sample> samples,
   WaitSeries all = healthy;
   for (const Sample& sample : select_arrivals(samples, start_time, end_time)) {
     if (!sample.is_lookup()) continue;
-    const bool is_answered = sample.outcome == Outcome::kAnswered;
-    const bool is_retried = sample.retry_count > 0 || sample.outcome == Outcome::kRefused;
     if (!std::ranges::contains(faulty_replicas, sample.first_replica + 1U)) {
-      healthy.add_lookup(sample.arrival_time, sample.wait_ms, is_retried, is_answered,
-                         sample.is_canceled);
+      healthy.add_lookup(sample.arrival_time, sample.wait_ms, sample.is_retried(),
+                         sample.outcome == Outcome::kAnswered, sample.is_canceled);
     }
     all.add_lookup(sample.arrival_time, sample.get_first_answer_wait_ms(),
-                   is_retried || sample.has_refused_duplicate,
-                   is_answered || std::isfinite(sample.resent_wait_ms), sample.is_canceled);
+                   sample.is_retried() || sample.has_refused_duplicate, sample.is_answered(),
+                   sample.is_canceled);
   }
   return {{"healthy_replicas", healthy.summarize_series()},
           {"all_replicas", all.summarize_series()}};

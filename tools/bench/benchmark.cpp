@@ -3,8 +3,10 @@
 #include <ranges>
 
 #include "bench/add_tracker.h"
+#include "bench/disturbance/disturbance.h"
 #include "bench/loader.h"
 #include "bench/measurement.h"
+#include "bench/month_end/client_coordination.h"
 #include "bench/month_end/corrections.h"
 #include "bench/month_end/month_end_run.h"
 #include "bench/primary_client.h"
@@ -238,10 +240,16 @@ Result<RunRecord> run_benchmark(const ClusterAddresses& cluster, const Benchmark
     return make_error(ErrorCode::kInvalidParameterValue,
                       "the loaded data has no daily table; run it with --profile month-end");
   }
-  if (!options.zone_fault.kind.empty()) RETURN_IF_ERROR(ZoneFault::check_cluster(cluster));
+  if (!options.zone_fault.kind.empty() && options.client_index == 0)
+    RETURN_IF_ERROR(ZoneFault::check_cluster(cluster));
+  if (options.client_index == 0) {
+    RETURN_IF_ERROR(check_disturbed_cluster(cluster, options.disturbance));
+  } else if (options.is_month_end) {
+    RETURN_IF_ERROR(wait_for_run(cluster.primary_dsn, options));
+  }
   const Dataset dataset(options.dataset);
   ASSIGN_OR_RETURN(const bool has_corrections, fetch_correction_flag(cluster.primary_dsn));
-  if (has_corrections) {
+  if (has_corrections && (options.client_index == 0 || !options.is_month_end)) {
     RETURN_IF_ERROR(revert_corrections(cluster.primary_dsn, dataset));
     RETURN_IF_ERROR(store_correction_flag(cluster.primary_dsn, false));
   }

@@ -36,6 +36,7 @@ Result<std::string> send_http_request(const HttpCall& call) {
     curl_easy_setopt(request.get(), CURLOPT_CUSTOMREQUEST, "PUT");
     curl_easy_setopt(request.get(), CURLOPT_POSTFIELDS, call.body.c_str());
   }
+  if (call.method != nullptr) curl_easy_setopt(request.get(), CURLOPT_CUSTOMREQUEST, call.method);
   if (const CURLcode code = curl_easy_perform(request.get()); code != CURLE_OK) {
     return make_error(ErrorCode::kUnavailable, "{}", curl_easy_strerror(code));
   }
@@ -43,9 +44,11 @@ Result<std::string> send_http_request(const HttpCall& call) {
 }
 
 Result<json> call_admin_api(const ClusterAddresses& cluster, std::string_view path,
-                            const std::string& request_body) {
-  const Result<std::string> response_body = send_http_request(
-      {.url = fmt::format("{}/{}", cluster.admin_url, path), .body = request_body});
+                            const std::string& request_body, const char* method) {
+  const Result<std::string> response_body =
+      send_http_request({.url = fmt::format("{}/{}", cluster.admin_url, path),
+                         .body = request_body,
+                         .method = method});
   if (!response_body) {
     return make_error(ErrorCode::kUnavailable, "cannot call the admin API's {}: {}", path,
                       response_body.error().message);
@@ -87,6 +90,7 @@ Result<ClusterAddresses> discover_cluster(const std::filesystem::path& directory
     if (node.at("role") == "down") continue;
     cluster.local_servers.push_back(
         {node.at("name"), node.at("zone"), node.at("dsn"), node.at("pid")});
+    cluster.local_servers.back().is_primary = node.at("role") == "primary";
     if (node.at("role") != "replica") continue;
     cluster.replica_dsns.push_back(node.at("dsn"));
     cluster.local_servers.back().replica_number = cluster.replica_dsns.size();

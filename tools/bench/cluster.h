@@ -20,6 +20,7 @@ struct LocalServer {
   int process_id = 0;
   /// Its position in `ClusterAddresses::replica_dsns`, from 1; 0 for a candidate.
   std::uint32_t replica_number = 0;
+  bool is_primary = false;
 };
 
 struct ClusterAddresses {
@@ -38,8 +39,9 @@ struct ClusterAddresses {
 
 struct HttpCall {
   std::string url;
-  /// If not empty, the method is PUT, and otherwise GET.
   std::string body;
+  /// If null, it is PUT with a `body`, and otherwise GET.
+  const char* method = nullptr;
   std::filesystem::path ca_path;
   std::chrono::milliseconds timeout = std::chrono::minutes(1);
 };
@@ -72,10 +74,11 @@ struct StoreCounters {
 std::int64_t sum_counts(const nlohmann::json& counts);
 
 // These block.
-/// Sends a PUT if `request_body` is not empty, and otherwise a GET.
+/// See `HttpCall` for `method`.
 [[nodiscard]] Result<nlohmann::json> call_admin_api(const ClusterAddresses& cluster,
                                                     std::string_view path,
-                                                    const std::string& request_body = {});
+                                                    const std::string& request_body = {},
+                                                    const char* method = nullptr);
 [[nodiscard]] Status set_store_profile(const ClusterAddresses& cluster, const std::string& profile);
 /// A `limit` of 0 restores that of the profile.
 [[nodiscard]] Status set_store_request_limit(const ClusterAddresses& cluster, std::uint32_t limit);

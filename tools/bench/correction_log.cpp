@@ -20,6 +20,13 @@ CorrectionLog::CorrectionLog(std::vector<Correction> corrections)
   }
 }
 
+std::vector<LsnBounds> CorrectionLog::get_commits() const {
+  std::vector<LsnBounds> commits;
+  for (const CommitState& state : states_)
+    commits.push_back(state.is_submitted ? state.lsn : LsnBounds{.lowest = LsnBounds().highest});
+  return commits;
+}
+
 std::vector<std::uint32_t> CorrectionLog::find_submitted_corrections(const Query& query) const {
   const bool reads_all_accounts = query.reads_all_accounts();
   const IndexMap& map =

@@ -37,6 +37,10 @@ class CorrectionLog {
   void record_submission(std::uint32_t index) { states_[index].is_submitted = true; }
   void record_commit(std::uint32_t index, LsnBounds lsn) { states_[index].lsn = lsn; }
 
+  /// Returns the LSN of each correction, for `record_commit` in another client. One that was never
+  /// submitted has the highest LSN, which no server reaches.
+  std::vector<LsnBounds> get_commits() const;
+
   /// Returns the indexes of the submitted corrections that may change the answer to `query`.
   std::vector<std::uint32_t> find_submitted_corrections(const Query& query) const;
 

@@ -8,6 +8,7 @@
 
 #include "bench/archive/archive_benchmark.h"
 #include "bench/benchmark.h"
+#include "bench/month_end/sample_file.h"
 #include "bench/report.h"
 #include "bench/stored_state.h"
 #include "bench/summary.h"
@@ -28,6 +29,7 @@ struct Arguments {
   bool is_archive = false;
   bool prints_json = false;
   std::filesystem::path output_path;
+  std::vector<std::filesystem::path> sample_paths;
 };
 
 const CLI::Range kFraction(0.0, 1.0);
@@ -58,7 +60,6 @@ void add_cluster_options(CLI::App& program, Arguments& arguments) {
   group
       .add_option("--metrics-ca", arguments.cluster.metrics_ca_path, "PEM authority of those URLs")
       ->needs(primary);
-  group.require_option(1, 5);
 }
 
 void add_dataset_options(CLI::App& group, BenchmarkOptions& options) {
@@ -137,6 +138,11 @@ void add_traffic_options(CLI::App& group, BenchmarkOptions& options) {
       .add_option("--resend-after", reads.resend_delay_seconds,
                   "Seconds until a lookup is also sent to another zone; 0 is never")
       ->check(kSeconds);
+  group
+      .add_flag_callback(
+          "--stock-client", [&reads] { use_stock_client(reads); },
+          "Take any idle connection, send each read once, and count any error as a failed read")
+      ->excludes("--resend-after");
   group.add_option("--zones", reads.zone_count, "Over which the replicas are spread in rotation")
       ->check(CLI::Range(1, 1000));
   group
@@ -221,9 +227,39 @@ void add_month_end_options(CLI::App& group, MonthEndOptions& options) {
       ->check(CLI::Range(0.0, 1e3));
 }
 
+void add_disturbance_options(CLI::App& group, DisturbanceOptions& options) {
+  const CLI::Range length(1.0, 1e4);
+  group.add_option("--control", options.control_seconds, "Seconds of the control")->check(length);
+  group
+      .add_option("--disturbance-seconds", options.disturbance_seconds,
+                  "Its length; a zone fault can extend it")
+      ->check(length);
+  group.add_option("--recovery", options.recovery_seconds, "Seconds after it")->check(kSeconds);
+  group.add_option("--noisy-connections", options.noisy_connection_count, "Of each noisy user")
+      ->check(kConnectionCount);
+  group.add_option("--dashboard-rate", options.dashboard_rate, "Its queries per second")
+      ->check(kRate);
+  group.add_option("--bulk-connections", options.bulk_connection_count, "Each reloads one table")
+      ->check(kConnectionCount);
+  group.add_option("--bulk-partitions", options.bulk_partition_count, "Of each such table")
+      ->check(CLI::Range(1, 20'000));
+  group.add_option("--pinned-cores", options.pinned_core_count, "Of all replicas in overload")
+      ->check(CLI::Range(1, 1024));
+  group.add_option("--capacity-seconds", options.capacity_seconds, "For measuring their capacity")
+      ->check(CLI::Range(0.1, 1e3));
+  group
+      .add_option("--index-timeout", options.index_timeout_seconds,
+                  "Seconds for both unused indexes")
+      ->check(length);
+  group.add_flag("--stall-store", options.stalls_store,
+                 "In store-outage, hold requests instead of closing connections");
+}
+
 void add_options(CLI::App& program, Arguments& arguments) {
-  program.add_option("command", arguments.command, "load the data, run on loaded data, or all")
-      ->check(CLI::IsMember({"load", "run", "all"}));
+  program
+      .add_option("command", arguments.command,
+                  "load the data, run on loaded data, all, or merge the clients' --samples")
+      ->check(CLI::IsMember({"load", "run", "all", "merge"}));
   // Values are assigned in the order in which options are defined, so the others override this one.
   const auto set_profile = [&](const std::string& name) {
     arguments.options = make_profile_options(name);
@@ -233,6 +269,15 @@ void add_options(CLI::App& program, Arguments& arguments) {
       .add_option_function<std::string>("--profile", set_profile, "Sets the defaults; shown: small")
       ->check(CLI::IsMember({"small", "pinebrook", "large-partitions", "month-end", "scale-out",
                              "archive", "archive-job"}));
+  const auto add_disturbances = [&](const std::vector<std::string>& names) {
+    for (const std::string& name : names) add_disturbance(name, arguments.options);
+  };
+  CLI::Option* disturbance = program
+                                 .add_option_function<std::vector<std::string>>(
+                                     "--disturbance", add_disturbances, "Of month-end; repeatable")
+                                 ->allow_extra_args(false)
+                                 ->check(CLI::IsMember(std::vector<std::string>(
+                                     kDisturbanceNames.begin(), kDisturbanceNames.end())));
   program.add_option("--seed", arguments.seed, "Of the traffic and the job; default: random");
   program.add_option("--data-seed", arguments.data_seed, "Of the rows; default: --seed");
   program
@@ -241,6 +286,10 @@ void add_options(CLI::App& program, Arguments& arguments) {
       ->check(CLI::Range(0.001, 100.0));
   program.add_flag("--json", arguments.prints_json, "Print JSON instead of the summary");
   program.add_option("--output", arguments.output_path, "Also write the JSON to this file");
+  program
+      .add_option("--samples", arguments.sample_paths,
+                  "File for every wait of a month-end run; for merge, once for each client")
+      ->allow_extra_args(false);
   add_cluster_options(program, arguments);
   add_dataset_options(*program.add_option_group("Data (for load)"), arguments.options);
   add_archive_options(*program.add_option_group("Archive"), arguments.options.archive);
@@ -248,6 +297,8 @@ void add_options(CLI::App& program, Arguments& arguments) {
   add_phase_options(*program.add_option_group("Phases"), arguments.options);
   add_fault_options(*program.add_option_group("Faults"), arguments.options);
   add_month_end_options(*program.add_option_group("Month end"), arguments.options.month_end);
+  add_disturbance_options(*program.add_option_group("Disturbances"), arguments.options.disturbance);
+  disturbance->excludes("--fault-command", "--zone-fault", "--fault-job");
   program.add_option("--clients", arguments.options.client_count, "Processes that share --rate")
       ->check(CLI::Range(1, 1000))
       ->needs("--seed")
@@ -260,13 +311,20 @@ Status check_month_end_options(const BenchmarkOptions& options) {
   const BenchmarkOptions profile = make_profile_options("month-end");
   if (options.job_count != profile.job_count || options.change_count != profile.change_count ||
       options.is_single_transaction || options.isolated_change_count > 0 ||
-      !options.step_rates.empty() || options.client_count > 1 ||
-      options.traffic.daily_fraction > 0) {
+      !options.step_rates.empty() || options.traffic.daily_fraction > 0) {
     return make_error(
         ErrorCode::kInvalidParameterValue,
         "--profile month-end does not support --jobs, --changes, --single-transaction, "
-        "--isolated-changes, --step-rates, --clients or --daily-fraction");
+        "--isolated-changes, --step-rates or --daily-fraction");
   }
+  using enum DisturbanceKind;
+  const std::set<DisturbanceKind>& kinds = options.disturbance.kinds;
+  if (kinds.contains(kZoneFreeze) && kinds.contains(kZoneKill))
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "zone-kill excludes zone-freeze and bad-month-end");
+  if (options.client_count > 1 && (kinds.contains(kOverload) || kinds.contains(kUnusedIndexes)))
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "overload and unused-indexes do not support --clients");
   if (options.month_end.ramp_seconds > options.month_end.peak_seconds) {
     return make_error(ErrorCode::kInvalidParameterValue, "--ramp={} must not exceed --peak={}",
                       options.month_end.ramp_seconds, options.month_end.peak_seconds);
@@ -276,6 +334,9 @@ Status check_month_end_options(const BenchmarkOptions& options) {
 
 Status check_job_options(const BenchmarkOptions& options) {
   if (options.is_month_end) RETURN_IF_ERROR(check_month_end_options(options));
+  if (!options.is_month_end && !options.disturbance.kinds.empty())
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--disturbance requires --profile month-end");
   if (options.fault_job > options.job_count) {
     return make_error(ErrorCode::kInvalidParameterValue, "--fault-job={} must not exceed --jobs={}",
                       options.fault_job, options.job_count);
@@ -291,11 +352,47 @@ Status check_job_options(const BenchmarkOptions& options) {
   return {};
 }
 
+Status check_command_arguments(const Arguments& arguments) {
+  if (arguments.command == "merge") return {};
+  if (arguments.cluster_directory.empty() && arguments.cluster.primary_dsn.empty())
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--cluster-dir or --primary-dsn is required");
+  const bool writes_samples = arguments.options.is_month_end && arguments.command != "load";
+  if (arguments.sample_paths.size() > (writes_samples ? 1 : 0))
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "only a run of --profile month-end writes --samples, and to one file");
+  return check_job_options(arguments.options);
+}
+
+/// Runs the benchmark on the loaded data, and adds its figures to `report`.
+Status add_run_figures(const Arguments& arguments, Json& report) {
+  std::ofstream samples;
+  if (!arguments.sample_paths.empty()) {
+    samples.open(arguments.sample_paths[0], std::ios::binary);
+    if (!samples)
+      return make_error(ErrorCode::kIoError, "cannot write {}", arguments.sample_paths[0].string());
+  }
+  const BenchmarkOptions& options = arguments.options;
+  ASSIGN_OR_RETURN(RunRecord record, run_benchmark(arguments.cluster, options));
+  if (!options.is_month_end) {
+    report.update(build_report(std::move(record)));
+    return {};
+  }
+  report["client_index"] = options.client_index;
+  report["stock_client"] = !options.reads.retries_reads;
+  if (!samples.is_open()) {
+    report.update(build_month_end_report(std::move(record)));
+    return {};
+  }
+  report.update(build_month_end_report(record));
+  return write_sample_file(samples, record, report);
+}
+
 /// Returns whether the run passed.
 Result<bool> execute_command(Arguments arguments) {
   BenchmarkOptions& options = arguments.options;
   ClusterAddresses& cluster = arguments.cluster;
-  RETURN_IF_ERROR(check_job_options(options));
+  RETURN_IF_ERROR(check_command_arguments(arguments));
   if (arguments.scale != 1) scale_load(arguments.scale, options);
   options.seed = arguments.seed.value_or(std::random_device()());
   options.dataset.seed = arguments.data_seed.value_or(options.seed);
@@ -319,6 +416,12 @@ Result<bool> execute_command(Arguments arguments) {
     return {};
   };
 
+  if (arguments.command == "merge") {
+    ASSIGN_OR_RETURN(const Json report, merge_sample_files(arguments.sample_paths));
+    if (!arguments.prints_json) print_run_summary(report);
+    RETURN_IF_ERROR(write_report(report));
+    return report["answers"]["passed"].get<bool>();
+  }
   if (arguments.is_archive) {
     const Result<Json> report = run_archive_benchmark(arguments.cluster_directory, options);
     if (!report && report.error().code == kWrongAnswerCode) {
@@ -339,9 +442,7 @@ Result<bool> execute_command(Arguments arguments) {
   }
   report["dataset"] = nlohmann::json(options.dataset);
   if (arguments.command != "load") {
-    ASSIGN_OR_RETURN(RunRecord record, run_benchmark(cluster, options));
-    report.update(options.is_month_end ? build_month_end_report(std::move(record))
-                                       : build_report(std::move(record)));
+    RETURN_IF_ERROR(add_run_figures(arguments, report));
     if (!arguments.prints_json) print_run_summary(report);
   }
   RETURN_IF_ERROR(write_report(report));

@@ -33,6 +33,12 @@ QuerySource Measurement::make_mix_source() const {
   };
 }
 
+Status Measurement::refresh_residency() {
+  ASSIGN_OR_RETURN(Residency residency, Residency::fetch_residency(cluster_.primary_dsn, dataset_));
+  read_load_.set_residency(&residencies_.emplace_back(std::move(residency)));
+  return {};
+}
+
 Status Measurement::configure_measured_store() const {
   if (options_.store_request_limit > 0)
     RETURN_IF_ERROR(set_store_request_limit(cluster_, options_.store_request_limit));
@@ -148,7 +154,7 @@ Result<RunRecord> Measurement::finish_run() {
   read_load_.stop_arrivals();
   read_load_.wait_for_outcomes();
   if (options_.store_request_limit > 0) RETURN_IF_ERROR(set_store_request_limit(cluster_, 0));
-  record_.faulty_replicas = options_.reads.faulty_replicas;
+  std::ranges::copy(options_.reads.faulty_replicas, std::back_inserter(record_.faulty_replicas));
   record_.zone_outage = zone_fault_.end_outage();
   if (record_.zone_outage) {
     std::ranges::copy(record_.zone_outage->replica_numbers,
@@ -159,8 +165,8 @@ Result<RunRecord> Measurement::finish_run() {
   checker_.check_order();
   record_.samples = samples_.copy_samples();
   record_.added_partition_count = traffic_.get_added_partition_count();
-  record_.violation_count = checker_.get_violation_count();
-  record_.messages = checker_.get_violations();
+  record_.violation_count += checker_.get_violation_count();
+  std::ranges::move(checker_.get_violations(), std::back_inserter(record_.messages));
   for (const Outcome outcome : {Outcome::kFailed, Outcome::kRefused}) {
     std::ranges::move(samples_.get_errors(outcome), std::back_inserter(record_.messages));
   }

@@ -27,6 +27,7 @@ class Measurement {
   Traffic& get_traffic() { return traffic_; }
   AnswerChecker& get_checker() { return checker_; }
   ReadLoad& get_read_load() { return read_load_; }
+  SampleLog& get_samples() { return samples_; }
   RunRecord& get_record() { return record_; }
   /// Returns the primary's position at `open_connections`.
   std::uint64_t get_initial_lsn() const { return initial_lsn_; }
@@ -35,6 +36,11 @@ class Measurement {
   [[nodiscard]] Status open_connections();
   /// Returns a source of the queries of `TrafficOptions::mix`.
   QuerySource make_mix_source() const;
+
+  /// Reads what the pool holds now, and classifies the portal's further lookups by that.
+  [[nodiscard]] Status refresh_residency();
+  /// Returns the result of the last `refresh_residency`.
+  const Residency* get_residency() const { return &residencies_.back(); }
 
   /// Sets the store's profile and request limit to those of the measured phases.
   [[nodiscard]] Status configure_measured_store() const;
@@ -69,6 +75,8 @@ class Measurement {
   Traffic traffic_;
   AnswerChecker checker_;
   SampleLog samples_;
+  /// A client thread may still use an earlier one.
+  std::deque<Residency> residencies_;
   ReadLoad read_load_;
   ReplicaCounters replica_counters_{cluster_};
   ZoneFault zone_fault_{cluster_, options_.zone_fault};

@@ -68,12 +68,36 @@ BenchmarkOptions make_profile_options(std::string_view name) {
   return options;
 }
 
+void add_disturbance(std::string_view name, BenchmarkOptions& options) {
+  DisturbanceOptions& disturbance = options.disturbance;
+  disturbance.add_disturbance(name);
+  if (disturbance.has_zone_fault()) {
+    options.zone_fault.kind =
+        disturbance.kinds.contains(DisturbanceKind::kZoneKill) ? "kill" : "freeze";
+    options.fault_job = 2;
+  }
+  if (disturbance.kinds.contains(DisturbanceKind::kStoreOutage)) {
+    options.reads.connection_count = 8;
+    options.reads.assigns_replicas_to_threads = true;
+  }
+}
+
+void use_stock_client(ReadOptions& options) {
+  options.resend_delay_seconds = 0;
+  options.retries_reads = false;
+  options.takes_any_idle_connection = true;
+}
+
 void scale_load(double scale, BenchmarkOptions& options) {
   MonthEndOptions& month_end = options.month_end;
   for (double* rate :
        {&options.rate, &month_end.peak_rate, &month_end.correction_rate, &month_end.report_rate})
     *rate *= scale;
   for (double& rate : options.step_rates) rate *= scale;
+  DisturbanceOptions& disturbance = options.disturbance;
+  for (std::size_t* count : {&disturbance.noisy_connection_count,
+                             &disturbance.bulk_connection_count, &disturbance.pinned_core_count})
+    *count = std::ceil(static_cast<double>(*count) * scale);
   options.store_request_limit = std::lround(kStoreRequestLimit * scale);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/archive/archive_layout.h"
+#include "bench/disturbance/disturbance_options.h"
 #include "bench/read_load.h"
 #include "bench/traffic.h"
 #include "bench/zone_fault.h"
@@ -32,6 +33,7 @@ struct BenchmarkOptions {
   ArchiveParameters archive;
   bool is_month_end = false;
   MonthEndOptions month_end;
+  DisturbanceOptions disturbance;
   TrafficOptions traffic;
   ReadOptions reads;
   /// Of the traffic and the job.
@@ -74,7 +76,14 @@ struct BenchmarkOptions {
 /// `name` is small, pinebrook, large-partitions, month-end, scale-out, archive or archive-job.
 BenchmarkOptions make_profile_options(std::string_view name);
 
-/// Multiplies every rate, and the store's request limit, by `scale`.
+/// Adds the disturbance `name`, and sets the defaults that it implies.
+void add_disturbance(std::string_view name, BenchmarkOptions& options);
+
+/// The portal then holds a fixed pool of connections, and sends each read once.
+void use_stock_client(ReadOptions& options);
+
+/// Multiplies every rate but the dashboard's, the disturbances' connections and cores, and the
+/// store's request limit by `scale`.
 void scale_load(double scale, BenchmarkOptions& options);
 
 }  // namespace fenceline::bench

@@ -59,14 +59,15 @@ Status run_on_connections(const std::string& dsn, std::size_t connection_count,
   return first_error;
 }
 
-Task<Status> retry_operation(Connection& connection, std::function<Task<Status>()> start_attempt) {
+Task<Status> retry_operation(Connection& connection, std::function<Task<Status>()> start_attempt,
+                             Duration outage_duration) {
   Deadline deadline = kNoDeadline;
   for (Duration connect_timeout{};;) {
     connect_timeout = std::min(connect_timeout + kConnectTimeoutStep, kMaxConnectTimeout);
     Status status = co_await connection.open(make_deadline(connect_timeout));
     if (status) status = co_await start_attempt();
     if (status || !is_retryable(status.error()) || Clock::now() > deadline) co_return status;
-    deadline = std::min(deadline, make_deadline(kRetryTimeout));
+    deadline = std::min(deadline, make_deadline(kRetryTimeout + outage_duration));
     connection.close();
     co_await sleep_for(kRetryDelay);
   }

@@ -21,8 +21,9 @@ Status run_on_connections(const std::string& dsn, std::size_t connection_count,
                           int niceness = 0);
 
 /// Repeats `start_attempt` after each retryable error, on a new connection, for long enough that a
-/// standby can take over.
-Task<Status> retry_operation(Connection& connection, std::function<Task<Status>()> start_attempt);
+/// standby can take over after `outage_duration`.
+Task<Status> retry_operation(Connection& connection, std::function<Task<Status>()> start_attempt,
+                             Duration outage_duration = {});
 
 /// Executes the idempotent `script` on a new connection, with retries. Blocks.
 Result<std::string> execute_script(const std::string& dsn, const std::string& script);

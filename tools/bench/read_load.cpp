@@ -40,14 +40,26 @@ struct ReadLoad::ResendState {
 
 /// The state of one I/O thread.
 struct ReadLoad::Worker {
-  /// Prefers an available replica for which `is_eligible` holds.
-  std::uint32_t draw_replica(const auto& is_eligible) {
+  ReplicaClient& get_replica(std::uint32_t replica) { return replicas[replica - first_replica]; }
+
+  /// Returns the last one that it has tried, if `is_preferred` holds for none.
+  std::uint32_t draw_replica(const auto& is_preferred) {
     std::uint32_t replica = 0;
     for (int attempt = 0; attempt < 32; ++attempt) {
-      replica = absl::Uniform<std::uint32_t>(routing_random, 0, replicas.size());
-      if (is_eligible(replica) && replicas[replica].is_available()) break;
+      replica = first_replica + absl::Uniform<std::uint32_t>(routing_random, 0, replicas.size());
+      if (is_preferred(replica)) break;
     }
     return replica;
+  }
+
+  std::uint32_t choose_replica(bool takes_any_idle_connection) {
+    if (takes_any_idle_connection) {
+      const auto is_idle = [&](std::uint32_t index) {
+        return get_replica(index).has_idle_connection();
+      };
+      if (const std::uint32_t replica = draw_replica(is_idle); is_idle(replica)) return replica;
+    }
+    return draw_replica([&](std::uint32_t index) { return get_replica(index).is_available(); });
   }
 
   Task<Status> open_connections(std::uint64_t lsn) {
@@ -58,6 +70,10 @@ struct ReadLoad::Worker {
 
   Executor executor;
   std::mt19937_64 routing_random;
+  /// `replicas` are consecutive, from the one with this index.
+  std::uint32_t first_replica = 0;
+  /// Its fraction of the arrivals.
+  double arrival_share = 0;
   std::deque<ReplicaClient> replicas;
   /// The lookups that may need a duplicate, in the order of their starts. They share one timer.
   std::deque<std::shared_ptr<ResendState>> recent_lookups;
@@ -80,16 +96,29 @@ ReadLoad::~ReadLoad() {
 Status ReadLoad::open_connections(std::span<const std::string> replica_dsns, std::uint64_t lsn,
                                   std::uint64_t seed) {
   newest_lsn_ = lsn;
-  const std::size_t thread_count = options_.thread_count;
+  const std::size_t replica_count = replica_dsns.size();
+  const bool is_assigned = options_.assigns_replicas_to_threads;
+  // A thread needs a replica in each zone, for its duplicates.
+  const std::size_t thread_count =
+      is_assigned
+          ? std::clamp<std::size_t>(replica_count / options_.zone_count, 1, options_.thread_count)
+          : options_.thread_count;
+  const std::size_t threads_per_replica = is_assigned ? 1 : thread_count;
   std::vector<std::future<Status>> openings;
   for (std::size_t index = 0; index < thread_count; ++index) {
     Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(
         runtime_.get_io_executor(index), std::mt19937_64(combine_hash(~seed, index))));
-    for (const std::string& dsn : replica_dsns) {
-      worker.replicas.emplace_back(worker.executor, dsn,
-                                   (options_.connection_count + thread_count - 1) / thread_count,
-                                   convert_from_seconds(options_.silence_timeout_seconds));
+    worker.first_replica = is_assigned ? replica_count * index / thread_count : 0;
+    const std::size_t end_replica =
+        is_assigned ? replica_count * (index + 1) / thread_count : replica_count;
+    for (const std::string& dsn : replica_dsns.first(end_replica).subspan(worker.first_replica)) {
+      worker.replicas.emplace_back(
+          worker.executor, dsn,
+          (options_.connection_count + threads_per_replica - 1) / threads_per_replica,
+          convert_from_seconds(options_.silence_timeout_seconds));
     }
+    worker.arrival_share = static_cast<double>(worker.replicas.size()) /
+                           static_cast<double>(replica_count * threads_per_replica);
     openings.push_back(
         asio::co_spawn(worker.executor, worker.open_connections(lsn), asio::use_future));
   }
@@ -107,9 +136,8 @@ void ReadLoad::start_arrivals(const QuerySource& source, double rate, std::uint6
   task_count_ += workers_.size();
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     Worker& worker = *workers_[index];
-    spawn_task(worker.executor,
-               generate_arrivals(worker, source, rate / static_cast<double>(workers_.size()),
-                                 combine_hash(seed, index), arrival_epoch_));
+    spawn_task(worker.executor, generate_arrivals(worker, source, rate * worker.arrival_share,
+                                                  combine_hash(seed, index), arrival_epoch_));
   }
 }
 
@@ -136,21 +164,32 @@ Task<> ReadLoad::generate_arrivals(Worker& worker, QuerySource source, double ra
 
 void ReadLoad::run_closed_loop(const QuerySource& source, std::int64_t query_count,
                                std::size_t concurrency, Deadline deadline, std::uint64_t seed) {
-  std::atomic<std::int64_t> remaining_count = query_count;
-  task_count_ += concurrency;
-  for (std::size_t index = 0; index < concurrency; ++index) {
-    Worker& worker = *workers_[index % workers_.size()];
-    spawn_task(worker.executor, execute_in_sequence(worker, source, remaining_count, deadline,
-                                                    combine_hash(seed, index)));
-  }
+  spawn_sequences(source, query_count, concurrency, deadline, seed);
   wait_for_outcomes();
 }
 
-Task<> ReadLoad::execute_in_sequence(Worker& worker, const QuerySource& source,
-                                     std::atomic<std::int64_t>& remaining_count, Deadline deadline,
-                                     std::uint64_t seed) {
+void ReadLoad::start_closed_loop(const QuerySource& source, std::size_t concurrency,
+                                 std::uint64_t seed) {
+  spawn_sequences(source, std::numeric_limits<std::int64_t>::max(), concurrency, kNoDeadline, seed);
+}
+
+void ReadLoad::spawn_sequences(const QuerySource& source, std::int64_t query_count,
+                               std::size_t concurrency, Deadline deadline, std::uint64_t seed) {
+  remaining_query_count_ = query_count;
+  task_count_ += concurrency;
+  for (std::size_t index = 0; index < concurrency; ++index) {
+    Worker& worker = *workers_[index % workers_.size()];
+    spawn_task(worker.executor, execute_in_sequence(worker, source, deadline,
+                                                    combine_hash(seed, index), arrival_epoch_));
+  }
+}
+
+Task<> ReadLoad::execute_in_sequence(Worker& worker, QuerySource source, Deadline deadline,
+                                     std::uint64_t seed, std::uint64_t epoch) {
   std::mt19937_64 random(seed);
-  for (TimePoint now = Clock::now(); now < deadline && remaining_count-- > 0; now = Clock::now()) {
+  for (TimePoint now = Clock::now();
+       now < deadline && arrival_epoch_ == epoch && remaining_query_count_-- > 0;
+       now = Clock::now()) {
     if (const auto query = source(random, now, newest_lsn_)) {
       ++task_count_;
       co_await execute_query(worker, *query, now, /*may_resend=*/false);
@@ -187,12 +226,21 @@ void ReadLoad::submit_query(const Query& query) {
 void ReadLoad::start_query(Worker& worker, const Query& query, TimePoint arrival_time) {
   // The reads of acknowledged writes are few, and are always sent.
   if (task_count_ >= kMaximumTaskCount && query.kind < QueryKind::kCorrectedLines) {
-    const auto wait_ms = static_cast<float>(options_.query_timeout_seconds * 1000);
-    return samples_.add_sample({arrival_time, wait_ms, query.kind, Outcome::kRefused});
+    Sample sample = make_sample(query, arrival_time);
+    sample.wait_ms = static_cast<float>(options_.query_timeout_seconds * 1000);
+    sample.outcome = Outcome::kRefused;
+    return samples_.add_sample(sample);
   }
   ++task_count_;
   spawn_task(worker.executor,
              execute_query(worker, query, arrival_time, options_.resend_delay_seconds > 0));
+}
+
+Sample ReadLoad::make_sample(const Query& query, TimePoint arrival_time) const {
+  Sample sample{.arrival_time = arrival_time, .kind = query.kind};
+  const Residency* residency = residency_;
+  sample.is_resident = residency != nullptr && sample.is_lookup() && residency->is_resident(query);
+  return sample;
 }
 
 Statement ReadLoad::make_statement(const Query& query) const {
@@ -209,29 +257,33 @@ Task<> ReadLoad::execute_query(Worker& worker, Query query, TimePoint arrival_ti
   const Statement statement = make_statement(query);
   const Deadline retry_deadline =
       arrival_time + convert_from_seconds(options_.query_timeout_seconds);
-  const auto state = std::make_shared<ResendState>(
-      query, Sample{.arrival_time = arrival_time, .kind = query.kind});
+  const auto state = std::make_shared<ResendState>(query, make_sample(query, arrival_time));
+  const bool may_retry = options_.retries_reads || query.kind >= QueryKind::kCorrectedLines;
   Sample& sample = state->sample;
   sample.start_delay_ms = convert_to_milliseconds(Clock::now() - arrival_time);
   if (may_resend && sample.is_lookup()) worker.recent_lookups.push_back(state);
   Execution execution{query};
   Result<std::string> rows;
   while (true) {
-    state->replica = execution.replica = worker.draw_replica([](std::uint32_t) { return true; });
+    state->replica = execution.replica = worker.choose_replica(options_.takes_any_idle_connection);
     if (sample.retry_count == 0) sample.first_replica = execution.replica;
     const Deadline deadline = make_deadline(convert_from_seconds(options_.attempt_timeout_seconds));
-    rows = co_await worker.replicas[execution.replica].execute_statement(
-        statement, deadline, execution, state->is_answered);
+    rows = co_await worker.get_replica(execution.replica)
+               .execute_statement(statement, deadline, execution, state->is_answered);
     state->is_answered |= rows.has_value();
     if (rows) break;
     sample.is_canceled = rows.error().code == ErrorCode::kQueryCanceled;
     if (sample.is_canceled) break;
-    if (!is_retryable(rows.error()) || execution.receive_time > retry_deadline) {
+    if (!is_retryable(rows.error()) || !may_retry || execution.receive_time > retry_deadline) {
       sample.outcome = is_retryable(rows.error()) ? Outcome::kRefused : Outcome::kFailed;
       record_error(sample.outcome, query, rows.error());
       break;
     }
-    const Duration retry_delay = compute_retry_delay(sample.retry_count++);
+    // A server cannot delay the retries of a lost connection.
+    const bool is_delayed =
+        options_.has_retry_delay || rows.error().code == ErrorCode::kConnectionFailure;
+    const Duration retry_delay = is_delayed ? compute_retry_delay(sample.retry_count) : Duration();
+    if (sample.retry_count < std::numeric_limits<std::uint16_t>::max()) ++sample.retry_count;
     // A refusal is retried in any case, because the healthy replicas' figure ignores duplicates.
     sample.is_canceled =
         rows.error().code == ErrorCode::kConnectionFailure && std::isfinite(sample.resent_wait_ms);
@@ -274,8 +326,9 @@ Task<> ReadLoad::resend_silent_lookups(Worker& worker) {
 }
 
 Task<> ReadLoad::execute_duplicate(Worker& worker, std::shared_ptr<ResendState> state) {
-  const auto is_in_other_zone = [&](std::uint32_t replica) {
-    return replica % options_.zone_count != state->replica % options_.zone_count;
+  const auto is_available_in_other_zone = [&](std::uint32_t replica) {
+    return replica % options_.zone_count != state->replica % options_.zone_count &&
+           worker.get_replica(replica).is_available();
   };
   const Statement statement = make_statement(state->query);
   Sample& sample = state->sample;
@@ -283,10 +336,11 @@ Task<> ReadLoad::execute_duplicate(Worker& worker, std::shared_ptr<ResendState> 
   const std::uint16_t original_retry_count = sample.retry_count;
   for (std::uint16_t retry_count = 0;
        !state->has_outcome && sample.retry_count == original_retry_count; ++retry_count) {
-    Execution execution{state->query, worker.draw_replica(is_in_other_zone)};
+    Execution execution{state->query, worker.draw_replica(is_available_in_other_zone)};
     const Deadline deadline = make_deadline(convert_from_seconds(options_.attempt_timeout_seconds));
-    const Result<std::string> rows = co_await worker.replicas[execution.replica].execute_statement(
-        statement, deadline, execution, state->is_answered);
+    const Result<std::string> rows =
+        co_await worker.get_replica(execution.replica)
+            .execute_statement(statement, deadline, execution, state->is_answered);
     if (rows) {
       state->is_answered = true;
       sample.resent_wait_ms = convert_to_milliseconds(execution.receive_time - sample.arrival_time);
@@ -300,6 +354,7 @@ Task<> ReadLoad::execute_duplicate(Worker& worker, std::shared_ptr<ResendState> 
       break;
     }
     sample.has_refused_duplicate = true;
+    if (!options_.retries_reads) break;
     co_await sleep_for(compute_retry_delay(retry_count));
   }
   state->duplicate_end->set();

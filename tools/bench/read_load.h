@@ -11,6 +11,7 @@
 
 #include "bench/answer_checker.h"
 #include "bench/connection.h"
+#include "bench/residency.h"
 #include "bench/samples.h"
 #include "common/result.h"
 #include "common/runtime.h"
@@ -37,6 +38,15 @@ struct ReadOptions {
   std::uint32_t zone_count = 3;
   /// The numbers, from 1, of the replicas that a fault will affect. Only the report uses them.
   std::vector<std::uint32_t> faulty_replicas;
+  /// If false, the first error ends a query, unless it verifies an acknowledged write.
+  bool retries_reads = true;
+  bool has_retry_delay = true;
+  /// If true, a query takes an idle connection to any replica, as from a driver's pool. A silent
+  /// replica then gets queries until all its connections are in use.
+  bool takes_any_idle_connection = false;
+  /// If true, each replica's connections belong to one thread. A small `connection_count` then
+  /// forms one pool, instead of a queue for each connection.
+  bool assigns_replicas_to_threads = false;
 };
 
 /// Returns the query of an arrival, or nothing to omit that arrival. `newest_lsn` is the value for
@@ -67,6 +77,12 @@ class ReadLoad {
   void run_closed_loop(const QuerySource& source, std::int64_t query_count, std::size_t concurrency,
                        Deadline deadline, std::uint64_t seed);
 
+  /// The same until `stop_arrivals`, without blocking.
+  void start_closed_loop(const QuerySource& source, std::size_t concurrency, std::uint64_t seed);
+
+  /// Classifies the lookups from now on. `residency` must outlive this object.
+  void set_residency(const Residency* residency) { residency_ = residency; }
+
   /// Starts one query, which arrives now.
   void submit_query(const Query& query);
 
@@ -82,9 +98,11 @@ class ReadLoad {
 
   Task<> generate_arrivals(Worker& worker, QuerySource source, double rate, std::uint64_t seed,
                            std::uint64_t epoch);
-  Task<> execute_in_sequence(Worker& worker, const QuerySource& source,
-                             std::atomic<std::int64_t>& remaining_count, Deadline deadline,
-                             std::uint64_t seed);
+  Task<> execute_in_sequence(Worker& worker, QuerySource source, Deadline deadline,
+                             std::uint64_t seed, std::uint64_t epoch);
+  void spawn_sequences(const QuerySource& source, std::int64_t query_count, std::size_t concurrency,
+                       Deadline deadline, std::uint64_t seed);
+  Sample make_sample(const Query& query, TimePoint arrival_time) const;
   void start_query(Worker& worker, const Query& query, TimePoint arrival_time);
   /// The caller has counted it in `task_count_`.
   Task<> execute_query(Worker& worker, Query query, TimePoint arrival_time, bool may_resend);
@@ -101,6 +119,9 @@ class ReadLoad {
   std::atomic<std::uint64_t> newest_lsn_ = 0;
   std::atomic<std::uint64_t> arrival_epoch_ = 0;
   std::atomic<std::size_t> submitted_count_ = 0;
+  /// Of the closed loop.
+  std::atomic<std::int64_t> remaining_query_count_ = 0;
+  std::atomic<const Residency*> residency_ = nullptr;
   /// Queries without an outcome, and tasks that still generate queries.
   std::atomic<std::size_t> task_count_ = 0;
   Runtime runtime_;

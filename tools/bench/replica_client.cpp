@@ -10,7 +10,28 @@ using namespace std::chrono_literals;
 constexpr Duration kOpenTimeout = 60s;
 constexpr Duration kReconnectDelay = 250ms;
 
+Task<Status> wait_for_position(Connection& connection, std::uint64_t lsn, Deadline deadline) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::uint64_t position, co_await fetch_replay_lsn(connection));
+    if (position >= lsn) co_return Status();
+    if (Clock::now() > deadline) {
+      co_return make_error(ErrorCode::kTimeout, "a replica is at lsn={}, expected {}", position,
+                           lsn);
+    }
+    co_await sleep_for(10ms);
+  }
+}
+
 }  // namespace
+
+Status wait_for_replay(std::span<const std::string> replica_dsns, std::uint64_t lsn) {
+  for (const std::string& dsn : replica_dsns) {
+    RETURN_IF_ERROR(run_on_connections(dsn, 1, 1, [lsn](Connection& connection, std::size_t) {
+      return wait_for_position(connection, lsn, make_deadline(kOpenTimeout));
+    }));
+  }
+  return {};
+}
 
 ReplicaClient::ReplicaClient(const Executor& executor, const std::string& dsn,
                              std::size_t connection_count, Duration silence_timeout)
@@ -26,19 +47,15 @@ bool ReplicaClient::is_available() const {
   return now >= available_time_ && !(has_queries && now - silence_start_time_ > silence_timeout_);
 }
 
+bool ReplicaClient::has_idle_connection() const {
+  return !idle_connections_.empty() && Clock::now() >= available_time_;
+}
+
 Task<Status> ReplicaClient::open_connections(std::uint64_t lsn) {
   const Deadline deadline = make_deadline(kOpenTimeout);
   for (Connection& connection : connections_)
     CO_RETURN_IF_ERROR(co_await connection.open(deadline));
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const std::uint64_t position, co_await fetch_replay_lsn(connections_[0]));
-    if (position >= lsn) co_return Status();
-    if (Clock::now() > deadline) {
-      co_return make_error(ErrorCode::kTimeout, "a replica is at lsn={}, expected {}", position,
-                           lsn);
-    }
-    co_await sleep_for(10ms);
-  }
+  co_return co_await wait_for_position(connections_[0], lsn, deadline);
 }
 
 Task<Result<std::string>> ReplicaClient::execute_statement(const Statement& statement,

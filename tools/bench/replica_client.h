@@ -10,6 +10,9 @@
 
 namespace fenceline::bench {
 
+/// Blocks until each replica has replayed `lsn`.
+[[nodiscard]] Status wait_for_replay(std::span<const std::string> replica_dsns, std::uint64_t lsn);
+
 /// One thread's connections to one replica. Each carries one query at a time, so that a query
 /// that waits for the store delays no other. Not thread-safe.
 class ReplicaClient {
@@ -29,6 +32,8 @@ class ReplicaClient {
   /// False for a short time after a connection has failed, and while the replica has queries but
   /// has answered none for `silence_timeout`.
   bool is_available() const;
+  /// False for the same time after a connection has failed.
+  bool has_idle_connection() const;
 
  private:
   std::deque<Connection> connections_;

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "bench/availability_report.h"
+#include "bench/disturbance/disturbance_report.h"
+#include "bench/run_outcome.h"
 
 namespace fenceline::bench {
 namespace {
@@ -105,6 +107,15 @@ Json summarize_phases(const RunRecord& record, std::span<const Phase> phases) {
   summary["fill_requests_per_query"] = compute_ratio(fill_count, query_count);
   summary["throttled"] = sum_increases(phases, &StoreCounters::throttled_count);
   summary["lookups"] = summarize_lookups(samples);
+  if (record.find_phase(kBasePhase) != nullptr && first.name != kWarmUpPhase) {
+    for (const bool is_resident : {true, false}) {
+      const auto is_selected = [=](const Sample& sample) {
+        return sample.is_lookup() && sample.is_resident == is_resident;
+      };
+      summary[is_resident ? "resident_lookups" : "missed_lookups"] =
+          summarize_range(samples | std::views::filter(is_selected), &Sample::wait_ms);
+    }
+  }
   double client_cpu_seconds = 0;
   for (const Phase& phase : phases)
     client_cpu_seconds += phase.end.client_cpu_seconds - phase.start.client_cpu_seconds;
@@ -203,14 +214,28 @@ bool is_unread_change(const Sample& sample) {
          sample.outcome != Outcome::kAnswered;
 }
 
+/// Counts the queries after the warm-up. Refusals in a disturbance's phases are among its figures.
+Json count_undisturbed_outcomes(const RunRecord& record) {
+  Json outcomes = count_outcomes(
+      select_arrivals(record.samples, record.phases.front().end.time, TimePoint::max()));
+  const Phase* recovery = record.find_phase(kRecoveryPhase);
+  if (recovery == nullptr) return outcomes;
+  const Phase* capacity = record.find_phase(kCapacityPhase);
+  const Phase* first = capacity != nullptr ? capacity : record.find_phase(kControlPhase);
+  const Json disturbed =
+      count_outcomes(select_arrivals(record.samples, first->start.time, recovery->end.time));
+  for (const auto& item : disturbed.items())
+    outcomes[item.key()] =
+        outcomes[item.key()].get<std::int64_t>() - item.value().get<std::int64_t>();
+  return outcomes;
+}
+
 Json summarize_answers(const RunRecord& record) {
-  const TimePoint warm_up_end_time = record.phases.front().end.time;
-  const Samples measured_samples =
-      select_arrivals(record.samples, warm_up_end_time, TimePoint::max());
   Json answers = count_outcomes(record.samples);
   answers["wrong"] = record.violation_count;
   answers["passed"] = record.violation_count == 0 && answers["failed"] == 0 &&
-                      record.errors.empty() && has_few_refusals(count_outcomes(measured_samples)) &&
+                      record.errors.empty() &&
+                      has_few_refusals(count_undisturbed_outcomes(record)) &&
                       std::ranges::none_of(record.samples, is_unread_change);
   answers["messages"] = record.messages;
   for (const std::string& error : record.errors) answers["messages"].push_back(error);
@@ -269,10 +294,13 @@ Json build_report(RunRecord record) {
 
 Json build_month_end_report(RunRecord record) {
   std::ranges::sort(record.samples, {}, &Sample::arrival_time);
-  Json report = {{"answers", summarize_answers(record)},
-                 {"added_partitions", record.added_partition_count},
-                 {"jobs", Json::array()},
-                 {"exports", Json::array()}};
+  Json report = {
+      {"answers", summarize_answers(record)},
+      {"start_unix_seconds",
+       static_cast<double>(convert_to_wall_clock(record.phases.front().start.time)) / 1e9},
+      {"added_partitions", record.added_partition_count},
+      {"jobs", Json::array()},
+      {"exports", Json::array()}};
   for (const ConcurrentJob& job : record.concurrent_jobs) {
     report["jobs"].push_back(
         {{"start_seconds", compute_elapsed_seconds(record, job.start_time)},
@@ -296,6 +324,8 @@ Json build_month_end_report(RunRecord record) {
   report["availability"] =
       summarize_availability(record.samples, record.faulty_replicas, start_time, start_time,
                              record.phases.back().end.time);
+  if (record.find_phase(kRecoveryPhase) != nullptr)
+    report["disturbance"] = summarize_disturbance(record);
   // In this profile, every client sends duplicates and takes the first answer.
   for (Sample& sample : record.samples) sample.wait_ms = sample.get_first_answer_wait_ms();
   report["phases"] = summarize_each_phase(record, record.phases);

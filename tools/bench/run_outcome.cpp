@@ -11,6 +11,14 @@ Duration get_wall_clock_offset() {
 
 }  // namespace
 
+std::int64_t convert_to_wall_clock(TimePoint time) {
+  return std::chrono::nanoseconds(time.time_since_epoch() + get_wall_clock_offset()).count();
+}
+
+TimePoint convert_from_wall_clock(std::int64_t wall_clock_time) {
+  return TimePoint(std::chrono::nanoseconds(wall_clock_time) - get_wall_clock_offset());
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreCounters, request_count, change_request_count,
                                                 replica_definition_request_count, throttled_count,
                                                 hedge_request_count, fill_request_count,
@@ -18,19 +26,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreCounters, request_count, ch
 
 // nlohmann::json finds these two by their names.
 static void to_json(nlohmann::json& document, const Mark& mark) {
-  document = {{"time", (mark.time.time_since_epoch() + get_wall_clock_offset()).count()},
-              {"store", mark.store}};
+  document = {{"time", convert_to_wall_clock(mark.time)}, {"store", mark.store}};
 }
 
 static void from_json(const nlohmann::json& document, Mark& mark) {
-  mark.time =
-      TimePoint(Duration(document.at("time").get<Duration::rep>()) - get_wall_clock_offset());
+  mark.time = convert_from_wall_clock(document.at("time"));
   mark.store = document.at("store");
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, rate, start, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LsnBounds, lowest, highest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOutcome, seed, phases, commits)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunOutcome, seed, phases, commits, corrections)
 
 Status store_run_outcome(const std::string& dsn, const RunOutcome& outcome) {
   RETURN_IF_ERROR(execute_script(

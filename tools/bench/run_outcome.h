@@ -19,7 +19,13 @@ struct RunOutcome {
   std::vector<Phase> phases;
   /// By table, in the order of its changes.
   std::vector<std::vector<LsnBounds>> commits;
+  /// See `CorrectionLog::get_commits`.
+  std::vector<LsnBounds> corrections;
 };
+
+// A wall clock time is in nanoseconds since the Unix epoch.
+std::int64_t convert_to_wall_clock(TimePoint time);
+TimePoint convert_from_wall_clock(std::int64_t wall_clock_time);
 
 [[nodiscard]] Status store_run_outcome(const std::string& dsn, const RunOutcome& outcome);
 

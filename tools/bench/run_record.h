@@ -6,6 +6,7 @@
 
 #include "bench/cluster.h"
 #include "bench/partition_job.h"
+#include "bench/residency.h"
 #include "bench/samples.h"
 #include "bench/zone_fault.h"
 
@@ -25,6 +26,13 @@ inline constexpr const char* kRateStepPhase = "rate_step";
 inline constexpr const char* kBasePhase = "base";
 inline constexpr const char* kPeakPhase = "peak";
 inline constexpr const char* kOvertimePhase = "overtime";
+// With a disturbance, these follow the base phase or the peak's ramp. Only `overload` has the
+// first, and only `unused-indexes` the third.
+inline constexpr const char* kCapacityPhase = "capacity";
+inline constexpr const char* kControlPhase = "control";
+inline constexpr const char* kIndexBuildPhase = "index_build";
+inline constexpr const char* kDisturbancePhase = "disturbance";
+inline constexpr const char* kRecoveryPhase = "recovery";
 
 /// A moment of the run.
 struct Mark {
@@ -71,6 +79,22 @@ struct ExportRecord {
   Status status;
 };
 
+struct UserSamples {
+  std::string name;
+  std::vector<Sample> samples;
+};
+
+struct DisturbanceRecord {
+  std::vector<std::string> names;
+  std::vector<UserSamples> other_users;
+  /// At the start of the control, and at the end of the disturbance.
+  PlanSize initial_plan_size;
+  PlanSize final_plan_size;
+  /// Of the pinned replicas, in lookups per second.
+  std::optional<double> capacity;
+  std::optional<std::uint32_t> reload_count;
+};
+
 /// The raw measurements of one run.
 struct RunRecord {
   /// The samples are those of one of this many clients, which sent equal shares of the traffic.
@@ -90,6 +114,7 @@ struct RunRecord {
   std::vector<ConcurrentJob> concurrent_jobs;
   CorrectionRecord corrections;
   std::vector<ExportRecord> exports;
+  DisturbanceRecord disturbance;
   /// The new partitions to which this client moved its traffic.
   std::uint32_t added_partition_count = 0;
   std::uint64_t violation_count = 0;
@@ -97,6 +122,12 @@ struct RunRecord {
   std::vector<std::string> messages;
   /// Each names a part of the workload or of the fault that was not completed.
   std::vector<std::string> errors;
+
+  /// Returns the first phase with `name`, or null.
+  const Phase* find_phase(std::string_view name) const {
+    const auto phase = std::ranges::find(phases, name, &Phase::name);
+    return phase == phases.end() ? nullptr : &*phase;
+  }
 };
 
 }  // namespace fenceline::bench

@@ -17,6 +17,11 @@ void SampleLog::add_error(Outcome outcome, std::string message) {
   if (messages.size() < kMaximumMessageCount) messages.push_back(std::move(message));
 }
 
+std::size_t SampleLog::get_sample_count() const {
+  const std::lock_guard lock(mutex_);
+  return samples_.size();
+}
+
 std::vector<Sample> SampleLog::copy_samples(std::size_t first_index) const {
   const std::lock_guard lock(mutex_);
   return {samples_.begin() + static_cast<std::ptrdiff_t>(first_index), samples_.end()};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <deque>
 #include <limits>
@@ -45,7 +46,15 @@ struct Sample {
   float resent_wait_ms = std::numeric_limits<float>::infinity();
   /// The part of the wait before the client's thread started the query.
   float start_delay_ms = 0;
+  /// See `Residency::is_resident`.
+  bool is_resident = false;
 
+  /// By the query or by its duplicate.
+  bool is_answered() const {
+    return outcome == Outcome::kAnswered || std::isfinite(resent_wait_ms);
+  }
+  /// Whether an attempt, not counting the duplicate's, was refused or lost its connection.
+  bool is_retried() const { return retry_count > 0 || outcome == Outcome::kRefused; }
   float get_first_answer_wait_ms() const { return std::min(wait_ms, resent_wait_ms); }
   bool is_lookup() const {
     return kind <= QueryKind::kPeakAccountLines && kind != QueryKind::kReport;
@@ -59,6 +68,7 @@ class SampleLog {
   /// Keeps the first few messages of each outcome.
   void add_error(Outcome outcome, std::string message);
 
+  std::size_t get_sample_count() const;
   /// Returns the samples from `first_index` on, in the order in which they were added.
   std::vector<Sample> copy_samples(std::size_t first_index = 0) const;
   std::vector<std::string> get_errors(Outcome outcome) const;

@@ -1,6 +1,7 @@
 #include "bench/summary.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -90,9 +91,31 @@ void print_month_end_figures(const Json& report) {
                "{:.0f} of {:.0f} committed, p99 {:.0f} ms; their reads: p99 {:.0f} ms",
                get("/corrections/committed/count"), get("/corrections/scheduled"),
                get("/corrections/committed/p99_ms"), get("/corrections/reads/p99_ms"));
+  const Json& peak = *std::ranges::find_if(
+      report["phases"], [](const Json& phase) { return phase["name"] == kPeakPhase; });
   print_figure(
       "This client in the peak", "{:.0f} us of CPU time for each query; start delay p99 {:.1f} ms",
-      get("/phases/2/client_cpu_us_per_query"), get("/phases/2/client_start_delay/p99_ms"));
+      get_number(peak, "/client_cpu_us_per_query"), get_number(peak, "/client_start_delay/p99_ms"));
+}
+
+void print_disturbed_group(std::string_view label, const Json& group) {
+  const auto get = [&](const char* pointer) { return get_number(group, pointer); };
+  fmt::println("{:<17}{:10.0f}{:13.1f}{:9.1f}{:12.1f}{:14.1f}{:9.0f}{:12.0f}", label,
+               get("/disturbance/answers_per_second"), get("/control/p99_ms"),
+               get("/disturbance/p99_ms"), get("/all_replicas/worst_10s_p99_ms"),
+               get("/all_replicas/worst_second_p99_ms"), get("/all_replicas/retried"),
+               get("/all_replicas/unanswered"));
+}
+
+void print_disturbance(const Json& disturbance) {
+  fmt::println("\nDisturbed by {}",
+               fmt::join(disturbance["names"].get<std::vector<std::string>>(), ", "));
+  fmt::println("{:<17}{:>10}{:>13}{:>9}{:>12}{:>14}{:>9}{:>12}", "Lookups", "Answers/s",
+               "Control p99", "p99 ms", "Worst 10 s", "Worst second", "Retried", "Unanswered");
+  for (const char* name : {"portal", "resident", "misses"})
+    print_disturbed_group(name, disturbance[name]);
+  for (const auto& user : disturbance["other_users"].items())
+    print_disturbed_group(user.key(), user.value());
 }
 
 void print_availability(std::string_view label, const Json& lookups) {
@@ -124,6 +147,7 @@ void print_run_summary(const Json& report) {
   }
   print_availability("All clients' worst p99", report["availability"]["all_replicas"]);
   print_availability("Healthy replicas' worst p99", report["availability"]["healthy_replicas"]);
+  if (report.contains("disturbance")) print_disturbance(report["disturbance"]);
   fmt::println("\n{}: {:.0f} queries, {:.0f} wrong, {:.0f} failed, {:.0f} refused (seed {})",
                report["answers"]["passed"] ? "PASSED" : "FAILED", get("/answers/queries"),
                get("/answers/wrong"), get("/answers/failed"), get("/answers/refused"),

@@ -148,4 +148,15 @@ Query Traffic::draw_query(QueryKind kind, std::mt19937_64& random, Duration elap
   return query;
 }
 
+std::optional<Query> Traffic::draw_old_month_query(std::mt19937_64& random) const {
+  const Query query = draw_query(QueryKind::kUniformAccountLines, random, {}, /*newest_lsn=*/0);
+  const std::uint32_t age = end_partitions_[query.table] - query.end_partition;
+  if (age < dataset_.get_partition_count(query.table) / 5) return std::nullopt;
+  return query;
+}
+
+Query Traffic::make_all_totals_query(std::uint32_t table) const {
+  return {QueryKind::kHistoryTotals, table, first_partitions_[table], end_partitions_[table]};
+}
+
 }  // namespace fenceline::bench

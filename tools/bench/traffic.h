@@ -48,6 +48,10 @@ class Traffic {
   /// Like `draw_query`, for a given `kind` of the mix or kPeakAccountLines.
   Query draw_query(QueryKind kind, std::mt19937_64& random, Duration elapsed,
                    std::uint64_t newest_lsn) const;
+  /// Returns a kUniformAccountLines query outside the newest fifth of the months, or nothing.
+  std::optional<Query> draw_old_month_query(std::mt19937_64& random) const;
+  /// Returns the query for each month's totals of one account of `table`, which has rows in all.
+  Query make_all_totals_query(std::uint32_t table) const;
 
  private:
   /// Sets the table and the partitions of `query`.

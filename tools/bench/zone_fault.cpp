@@ -43,7 +43,7 @@ Status ZoneFault::check_cluster(const ClusterAddresses& cluster) {
   }
   if (candidate_zones.size() > 1 && replica_zones.size() > 1) return {};
   return make_error(ErrorCode::kInvalidParameterValue,
-                    "--zone-fault requires a --cluster-dir whose running candidates and replicas "
+                    "a zone fault requires a --cluster-dir whose running candidates and replicas "
                     "are each in at least two zones");
 }
 

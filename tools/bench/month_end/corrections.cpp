@@ -103,7 +103,8 @@ Status revert_corrections(const std::string& primary_dsn, const Dataset& dataset
 
 CorrectionLoad::CorrectionLoad(std::string primary_dsn, const Dataset& dataset,
                                const DatabaseState& state, AnswerChecker& checker,
-                               ReadLoad& read_load, Duration attempt_timeout)
+                               ReadLoad& read_load, Duration attempt_timeout,
+                               Duration outage_duration)
     : primary_dsn_(std::move(primary_dsn)),
       dataset_(dataset),
       state_(state),
@@ -111,6 +112,7 @@ CorrectionLoad::CorrectionLoad(std::string primary_dsn, const Dataset& dataset,
       log_(checker.get_correction_log()),
       read_load_(read_load),
       attempt_timeout_(attempt_timeout),
+      outage_duration_(outage_duration),
       progress_(log_.get_corrections().size()) {}
 
 TimePoint CorrectionLoad::get_scheduled_time(std::size_t index) const {
@@ -145,7 +147,7 @@ Task<Status> CorrectionLoad::execute_correction(Connection& connection, std::siz
   if (Clock::now() >= stop_time_.load()) co_return Status();
   const std::uint64_t earlier_lsn = known_lsn_;
   const auto start_attempt = [&] { return attempt_commit(connection, index, earlier_lsn); };
-  CO_RETURN_IF_ERROR(co_await retry_operation(connection, start_attempt));
+  CO_RETURN_IF_ERROR(co_await retry_operation(connection, start_attempt, outage_duration_));
   Progress& progress = progress_[index];
   progress.wait_ms = convert_to_milliseconds(Clock::now() - scheduled_time);
   known_lsn_ = progress.lsn->highest;

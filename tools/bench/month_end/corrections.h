@@ -25,8 +25,10 @@ std::string format_correction(const Dataset& dataset, const Correction& correcti
 /// Commits the corrections of the checker's log, each exactly once, and reads each on a replica.
 class CorrectionLoad {
  public:
+  /// See `retry_operation` for `outage_duration`.
   CorrectionLoad(std::string primary_dsn, const Dataset& dataset, const DatabaseState& state,
-                 AnswerChecker& checker, ReadLoad& read_load, Duration attempt_timeout);
+                 AnswerChecker& checker, ReadLoad& read_load, Duration attempt_timeout,
+                 Duration outage_duration);
 
   /// Schedules `rate` corrections each second from now, and blocks until `stop_corrections` has
   /// been called and those in progress have ended. `initial_lsn` is an earlier position of the
@@ -62,6 +64,7 @@ class CorrectionLoad {
   CorrectionLog& log_;
   ReadLoad& read_load_;
   Duration attempt_timeout_;
+  Duration outage_duration_;
 
   double rate_ = 0;
   TimePoint start_time_;
