@@ -53,7 +53,8 @@ std::size_t get_file_descriptor_limit() {
 std::size_t read_memory_capacity(const std::filesystem::path& root) {
   auto capacity = static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   for (const std::filesystem::path& directory : list_control_groups(root, "memory")) {
-    for (const char* file_name : {"memory.max", "memory.limit_in_bytes"}) {
+    // The kernel throttles a process above memory.high.
+    for (const char* file_name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
       if (std::size_t limit = 0; std::ifstream(directory / file_name) >> limit)
         capacity = std::min(capacity, limit);
     }

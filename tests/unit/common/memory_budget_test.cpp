@@ -69,6 +69,11 @@ TEST(ResourceLimits, are_the_lowest_limits_of_the_control_groups) {
   write_file("sys/fs/cgroup/system.slice/fenceline.service/memory.max", "max\n");
   write_file("sys/fs/cgroup/system.slice/memory.max", "5000\n");
   EXPECT_EQ(read_memory_capacity(root), 5000);
+  write_file("sys/fs/cgroup/system.slice/fenceline.service/memory.high", "max\n");
+  write_file("sys/fs/cgroup/system.slice/memory.high", "6000\n");
+  EXPECT_EQ(read_memory_capacity(root), 5000);
+  write_file("sys/fs/cgroup/system.slice/memory.high", "4000\n");
+  EXPECT_EQ(read_memory_capacity(root), 4000);
 
   write_file("proc/self/cgroup", "5:cpu:/\n4:memory:/docker/1234\n");
   write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "7000\n");
