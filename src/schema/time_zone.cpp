@@ -2,16 +2,20 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "common/cryptography.h"
 #include "schema/datetime_text.h"
+#include "schema/time_zone_digest.h"
 
 namespace fenceline {
 namespace {
@@ -44,19 +48,46 @@ struct Meaning {
 
 using MeaningsByAbbreviation = absl::flat_hash_map<std::string, std::vector<Meaning>>;
 
-MeaningsByAbbreviation list_abbreviations(const absl::TimeZone& zone) {
-  MeaningsByAbbreviation abbreviations;
+/// Calls `visit` with the start and the local time of each period between two transitions.
+void visit_zone_periods(const absl::TimeZone& zone, auto visit) {
   absl::TimeZone::CivilTransition transition;
   for (absl::Time time = absl::FromUnixMicros(kMinimumTimestamp);;) {
     const absl::TimeZone::CivilInfo local = zone.At(time);
+    visit(time, local);
+    if (!zone.NextTransition(time, &transition)) return;
+    time = absl::FromCivil(transition.from, absl::UTCTimeZone()) - absl::Seconds(local.offset);
+  }
+}
+
+std::string compute_zone_digest(const absl::TimeZone& zone) {
+  std::string rules;
+  visit_zone_periods(zone, [&](absl::Time time, const absl::TimeZone::CivilInfo& local) {
+    absl::StrAppend(&rules, absl::ToUnixSeconds(time), " ", local.offset,
+                    local.is_dst ? " dst " : " ", local.zone_abbr, "\n");
+  });
+  return compute_sha256(rules);
+}
+
+/// Returns the zones by name, without the variants that two directories hold of every zone.
+std::map<std::string, absl::TimeZone> load_main_zones() {
+  std::map<std::string, absl::TimeZone> zones;
+  for (const auto& [key, name] : get_time_zone_names()) {
+    if (key.starts_with("posix/") || key.starts_with("right/")) continue;
+    if (const auto zone = find_time_zone(name)) zones.emplace(name, *zone);
+  }
+  return zones;
+}
+
+MeaningsByAbbreviation list_abbreviations(const absl::TimeZone& zone) {
+  MeaningsByAbbreviation abbreviations;
+  visit_zone_periods(zone, [&](absl::Time time, const absl::TimeZone::CivilInfo& local) {
     std::vector<Meaning>& meanings = abbreviations[local.zone_abbr];
     const absl::TimeZone fixed_zone = absl::FixedTimeZone(local.offset);
     if (meanings.empty() || meanings.back().fixed_zone != fixed_zone ||
         meanings.back().is_daylight_saving != local.is_dst)
       meanings.push_back({time, fixed_zone, local.is_dst});
-    if (!zone.NextTransition(time, &transition)) return abbreviations;
-    time = absl::FromCivil(transition.from, fixed_zone);
-  }
+  });
+  return abbreviations;
 }
 
 /// `name` is in upper case.
@@ -113,11 +144,25 @@ absl::flat_hash_map<std::string_view, absl::TimeZone> list_default_abbreviations
 
 }  // namespace
 
-void load_time_zones() {
-  for (const auto& [key, name] : get_time_zone_names()) {
-    // These directories hold variants of every zone.
-    if (!key.starts_with("posix/") && !key.starts_with("right/")) find_time_zone(name);
-  }
+void load_time_zones() { load_main_zones(); }
+
+std::string get_time_zone_digest(const absl::TimeZone& zone) {
+  // An owner needs it for each block of a report.
+  thread_local absl::flat_hash_map<absl::TimeZone, std::string> cache;
+  auto cached = cache.find(zone);
+  if (cached == cache.end()) cached = cache.emplace(zone, compute_zone_digest(zone)).first;
+  return cached->second;
+}
+
+const std::string& get_time_zone_database_digest() {
+  // The library keeps each loaded zone, so an update of the files changes no rule and no digest.
+  static const std::string kDigest = [] {
+    std::string zones;
+    for (const auto& [name, zone] : load_main_zones())
+      absl::StrAppend(&zones, name, "\n", compute_zone_digest(zone));
+    return compute_sha256(zones);
+  }();
+  return kDigest;
 }
 
 std::optional<absl::TimeZone> find_time_zone(std::string_view name) {

@@ -10,6 +10,7 @@
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
 #include "common/cryptography.h"
+#include "schema/time_zone_digest.h"
 #include "sql/dialect/functions/function_registry.h"
 #include "sql/engine/expression_search.h"
 #include "sql/engine/partial/partial_messages.pb.h"
@@ -54,6 +55,22 @@ bool is_stable_call(const Expression& expression) {
   return call != nullptr && call->function.stability != duckdb::FunctionStability::CONSISTENT;
 }
 
+/// A function gets the name of a zone from a text, as in AT TIME ZONE or a cast to timestamptz.
+bool may_name_time_zone(const Expression& expression) {
+  const auto may_hold_text = [](const auto& argument) {
+    const duckdb::LogicalType& type = argument->return_type;
+    return type.IsNested() || type.InternalType() == duckdb::PhysicalType::VARCHAR;
+  };
+  return is_stable_call(expression) &&
+         std::ranges::any_of(get_function_call(expression)->children, may_hold_text);
+}
+
+/// What the functions of a plan read, apart from their arguments.
+struct PlanDependencies {
+  bool reads_settings = false;
+  bool reads_time_zone_database = false;
+};
+
 /// Whether the node `expression` reads a value that an encoded plan does not have.
 bool needs_local_state(const Expression& expression) {
   const auto* call = get_function_call(expression);
@@ -63,11 +80,11 @@ bool needs_local_state(const Expression& expression) {
          reads_clock(call->function.name) || is_session_function(call->function.name);
 }
 
-/// Sets `reads_settings` if a function of `expressions` does.
 void encode_expressions(const Expressions& expressions, EncodedExpressions& encoded,
-                        bool& reads_settings) {
+                        PlanDependencies& dependencies) {
   for (const auto& expression : expressions) {
-    reads_settings |= contains_expression(*expression, is_stable_call);
+    dependencies.reads_settings |= contains_expression(*expression, is_stable_call);
+    dependencies.reads_time_zone_database |= contains_expression(*expression, may_name_time_zone);
     duckdb::MemoryStream stream;
     duckdb::BinarySerializer::Serialize(*expression, stream);
     encoded.Add({reinterpret_cast<const char*>(stream.GetData()), stream.GetPosition()});
@@ -103,15 +120,18 @@ std::string encode_partial_plan(const PartialPlan& plan) {
   message.set_engine_fingerprint(get_engine_fingerprint());
   for (const DataType& type : plan.column_types)
     message.add_column_types(dialect::encode_type(type));
-  bool reads_settings = false;
+  PlanDependencies dependencies;
   for (const PartialPlan::Step& step : plan.steps) {
     proto::PartialStep& encoded = *message.add_steps();
     encoded.set_is_filter(step.is_filter);
-    encode_expressions(step.expressions, *encoded.mutable_expressions(), reads_settings);
+    encode_expressions(step.expressions, *encoded.mutable_expressions(), dependencies);
   }
-  encode_expressions(plan.groups, *message.mutable_groups(), reads_settings);
-  encode_expressions(plan.aggregates, *message.mutable_aggregates(), reads_settings);
-  if (reads_settings) {
+  encode_expressions(plan.groups, *message.mutable_groups(), dependencies);
+  encode_expressions(plan.aggregates, *message.mutable_aggregates(), dependencies);
+  if (dependencies.reads_time_zone_database)
+    message.set_time_zone_database_digest(get_time_zone_database_digest());
+  if (dependencies.reads_settings) {
+    message.set_time_zone_digest(get_time_zone_digest(plan.settings.format_options.time_zone));
     message.set_time_zone(plan.settings.format_options.time_zone.name());
     message.set_posix_abbreviation(plan.settings.format_options.posix_abbreviation);
     message.set_date_order(std::to_underlying(plan.settings.format_options.date_order));
@@ -144,6 +164,12 @@ PartialPlan decode_partial_plan(std::string_view bytes, duckdb::ClientContext& c
   if (!absl::LoadTimeZone(message.time_zone(), &plan.settings.format_options.time_zone)) {
     throw_error(ErrorCode::kInvalidParameterValue, "time zone \"{}\" is not recognized",
                 message.time_zone());
+  }
+  const std::string& database_digest = message.time_zone_database_digest();
+  if (message.time_zone_digest() != get_time_zone_digest(plan.settings.format_options.time_zone) ||
+      (!database_digest.empty() && database_digest != get_time_zone_database_digest())) {
+    throw_error(ErrorCode::kObjectNotInPrerequisiteState,
+                "the partial plan needs other time zone rules than this server has");
   }
   return plan;
 }

@@ -42,7 +42,8 @@ bool can_run_in_partial_plan(const duckdb::Expression& expression);
 std::string encode_partial_plan(const PartialPlan& plan);
 
 /// `context` is in a transaction. Throws if `bytes` are malformed or from another version of the
-/// engine, or if they call a function that is not in the catalog.
+/// engine, if they call a function that is not in the catalog, or if they need other time zone
+/// rules than this server has.
 PartialPlan decode_partial_plan(std::string_view bytes, duckdb::ClientContext& context);
 
 }  // namespace fenceline
