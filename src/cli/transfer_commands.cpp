@@ -86,6 +86,8 @@ void add_csv_options(CLI::App& command, ImportOptions& options) {
                     "Reading of rows whose fields are all empty");
   command.add_flag("--keep-totals", options.keeps_totals,
                    "Load rows that look like totals of other rows");
+  command.add_flag("--keep-decorations", options.keeps_decorations,
+                   "Load rows that look like an SQL client's underline, row count or message");
 }
 
 void add_object_options(CLI::App& command, ImportRequest& request, S3Options& store) {

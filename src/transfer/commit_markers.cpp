@@ -27,7 +27,11 @@ fs::path make_sibling_path(fs::path path, const std::string& name) {
 fs::path normalize_path(const fs::path& path) {
   const std::string name = path.filename();
   if (find_transaction_id(path).empty()) return path;
-  return make_sibling_path(path, name.substr(0, name.find('.', name.find("-tid-"))));
+  std::size_t end = name.find('.', name.find("-tid-"));
+  // In a partitioned export, a point also precedes the number of a task's file, as in `.c001.csv`.
+  if (end != std::string::npos && fnmatch(".c[0-9]*", name.c_str() + end, 0) == 0)
+    end = name.find('.', end + 1);
+  return make_sibling_path(path, name.substr(0, end));
 }
 
 }  // namespace
@@ -68,6 +72,17 @@ Status CommitMarkers::check_file(const fs::path& path) const {
                     "the _started_ and _committed_ markers of its directory show that {} is {}; "
                     "run VACUUM on that directory in Databricks, or list only the current files",
                     path.string(), is_removed ? "overwritten" : "not committed");
+}
+
+Status CommitMarkers::add_input(const fs::path& path) {
+  if (!has_transaction_id(path)) return {};
+  const fs::path& first_path = inputs_.try_emplace(normalize_path(path), path).first->second;
+  if (first_path == path) return {};
+  return make_error(
+      ErrorCode::kDataException,
+      "{} and {} are copies of one file of a Databricks job; remove one, or list only "
+      "the other",
+      first_path.string(), path.string());
 }
 
 }  // namespace fenceline::transfer

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <set>
 #include <string_view>
 
@@ -20,11 +21,16 @@ class CommitMarkers {
   void add_marker(const std::filesystem::path& path, std::string_view content);
   /// Fails if a marker in the directory of `path` shows that it is overwritten or uncommitted.
   [[nodiscard]] Status check_file(const std::filesystem::path& path) const;
+  /// Records `path` as an input. Fails if an earlier one is the same file of a job with other
+  /// extensions, as after a decompression that keeps the original.
+  [[nodiscard]] Status add_input(const std::filesystem::path& path);
 
  private:
   std::set<std::filesystem::path> marker_paths_;
   std::set<std::filesystem::path> added_paths_;
   std::set<std::filesystem::path> removed_paths_;
+  /// By the path without its extensions.
+  std::map<std::filesystem::path, std::filesystem::path> inputs_;
 };
 
 }  // namespace fenceline::transfer

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transfer/csv_boundaries.h"
+#include "transfer/csv_decorations.h"
 #include "transfer/csv_notation.h"
 #include "transfer/csv_totals.h"
 
@@ -236,7 +237,8 @@ HeaderMatcher make_header_matcher(std::string_view header_record) {
 
 bool requires_export_mark(const HeaderMatcher& header_matcher, std::string_view record) {
   if (record.size() >= CsvSyntax().max_record_size ||
-      has_ambiguous_structure(header_matcher, record) || has_ambiguous_number(record))
+      has_ambiguous_structure(header_matcher, record) || has_ambiguous_number(record) ||
+      may_be_decoration(record))
     return true;
   if (record.find_first_not_of(",\" \t\n\v\f\r") == std::string_view::npos ||
       record.contains("NULL"))

@@ -5,9 +5,10 @@
 /// Determines how a file writes backslashes and NULL.
 ///
 /// The text `a\\b`, the fields `\N` and `1.234`, a row of empty fields, a row that resembles a
-/// total or the header, and a value whose lines resemble rows each have two readings. If `fenceline
-/// export` writes one of them, it marks the file: it quotes the first column name, and no other
-/// field that needs no quotes. Other CSV readers see the same values with or without the mark.
+/// total, a decoration or the header, and a value whose lines resemble rows each have two readings.
+/// If `fenceline export` writes one of them, it marks the file: it quotes the first column name,
+/// and no other field that needs no quotes. Other CSV readers see the same values with or without
+/// the mark.
 namespace fenceline::transfer {
 
 struct CsvDialect {

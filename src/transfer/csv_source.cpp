@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "transfer/csv_boundaries.h"
+#include "transfer/csv_decorations.h"
 #include "transfer/csv_dialect.h"
 #include "transfer/csv_notation.h"
 #include "transfer/csv_totals.h"
@@ -90,6 +91,7 @@ class RecordConverter {
       ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record_));
       if (!has_record) break;
       if (record_.line <= header_.line) continue;
+      RETURN_IF_ERROR(check_decoration(reader.get_record_text()));
       if (header_.has_padding) RETURN_IF_ERROR(remove_padding());
       ASSIGN_OR_RETURN(const bool is_row, check_record());
       if (!is_row) continue;
@@ -144,6 +146,17 @@ class RecordConverter {
                       "line {}: the row has {} fields, expected {}; quote a field that contains "
                       "{:?}, or remove the trailing delimiter",
                       record_.line, field_count, named_field_count, header_.delimiter);
+  }
+
+  Status check_decoration(std::string_view record_text) const {
+    if (options_.keeps_decorations || dialect_.is_marked_export || !may_be_decoration(record_text))
+      return {};
+    ASSIGN_OR_RETURN(const std::uint64_t decoration_line, decoration_line_.get());
+    if (record_.line != decoration_line) return {};
+    return make_error(ErrorCode::kBadCopyFileFormat,
+                      "line {}: may be an underline, a row count or a message of an SQL client; "
+                      "remove all such lines, or pass --keep-decorations to load them",
+                      record_.line);
   }
 
   Status check_total() const {
@@ -387,6 +400,7 @@ class RecordConverter {
   std::shared_future<Result<bool>> has_escaped_null_ = defer_scan(has_escaped_null);
   std::shared_future<Result<bool>> has_trailing_delimiters_ = defer_scan(has_trailing_delimiters);
   std::shared_future<Result<std::uint64_t>> total_line_ = defer_scan(find_total_line);
+  std::shared_future<Result<std::uint64_t>> decoration_line_ = defer_scan(find_decoration_line);
   Notation<DecimalSeparator> numbers_{{DecimalSeparator::kPoint, DecimalSeparator::kComma},
                                       normalize_number,
                                       is_number_type,

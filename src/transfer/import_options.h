@@ -35,6 +35,7 @@ struct ImportOptions {
   std::optional<DecimalSeparator> decimal_separator;
   std::optional<EmptyRowAction> empty_row_action;
   bool keeps_totals = false;
+  bool keeps_decorations = false;
   /// An unquoted field with this text is NULL, as an unquoted empty field is.
   std::optional<std::string> null_text;
 };

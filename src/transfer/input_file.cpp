@@ -107,6 +107,8 @@ Status check_file_set(std::span<const fs::path> names) {
         RETURN_IF_ERROR(read_commit_markers(file.parent_path(), markers));
       RETURN_IF_ERROR(markers.check_file(file));
     }
+    RETURN_IF_ERROR(
+        markers.add_input(fs::canonical(fs::absolute(path).parent_path()) / path.filename()));
     ASSIGN_OR_RETURN(std::string identity, get_file_identity(target));
     const auto [entry, is_new] = names_by_identity.emplace(std::move(identity), name);
     if (is_new) continue;

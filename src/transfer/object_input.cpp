@@ -83,6 +83,7 @@ class BucketLister {
     if (named_object && named_object->size > 0) {
       RETURN_IF_ERROR(read_sibling_markers(key));
       RETURN_IF_ERROR(markers_.check_file(format_url(key)));
+      RETURN_IF_ERROR(markers_.add_input(format_url(key)));
       return std::vector{make_input(*named_object)};
     }
     const std::string prefix = is_directory ? key : key + '/';
@@ -94,6 +95,7 @@ class BucketLister {
       RETURN_IF_ERROR(check_object_url(format_url(object.key)));
       if (!is_data_file(std::string_view(object.key).substr(prefix.size()), object.size)) continue;
       RETURN_IF_ERROR(markers_.check_file(format_url(object.key)));
+      RETURN_IF_ERROR(markers_.add_input(format_url(object.key)));
       inputs.push_back(make_input(object));
     }
     if (inputs.empty() && named_object) inputs.push_back(make_input(*named_object));

@@ -88,3 +88,17 @@ def test_markers_apply_to_a_symbolic_link_beside_them(run_import, tmp_path):
     (tmp_path / "export/_committed_22").write_text(format_marker([], [OLD_NAME]))
     (tmp_path / "export" / OLD_NAME).symlink_to("../content")
     assert f"{OLD_NAME} is overwritten" in run_import("id int", "export")
+
+
+@pytest.mark.parametrize("markers", [{}, {"_committed_22": format_marker([f"{NEW_NAME}.gz"])}])
+def test_refuses_a_file_beside_its_decompressed_copy(import_files, markers):
+    contents = markers | {NEW_NAME: ROWS, f"{NEW_NAME}.gz": ROWS}
+    assert "are copies of one file" in import_files(contents)
+    assert import_files(contents, NEW_NAME) == [(1,)]
+
+
+def test_numbered_files_of_one_task_are_distinct(import_files):
+    names = [f"part-00000-tid-22-9c1f-2-1.c00{number}.csv" for number in range(3)]
+    contents = {"_committed_22": format_marker(names[:2]), names[0]: ROWS, names[1]: ROWS}
+    assert import_files(contents) == [(1,)] * 2
+    assert f"{names[2]} is not committed" in import_files(contents | {names[2]: ROWS})
