@@ -16,6 +16,7 @@ its decision, and [the manual](../README.md#documentation) describes the present
 - [Recovery points](recovery-points.md)
 - [History, restores and clones](history.md)
 - [The backup](backup.md)
+- [The staleness of a backup](backup-staleness.md)
 - [`verify` and `reincarnate` at 250 TB](verification-at-scale.md)
 - [Starting format 3](format-3.md)
 - [The cost of the fixes before release 2](cost-of-earlier-fixes.md)

@@ -54,7 +54,22 @@ Task<Result<proto::Lease>> Backup::read_source_lease() {
   co_return lease;
 }
 
+Task<Status> Backup::record_confirmation() {
+  // The source can have lost slots that it has confirmed.
+  if (!confirmation_ || log_.value().get_state()->next_slot < confirmation_->next_slot)
+    co_return Status();
+  co_return co_await target_confirmations_.write_confirmation(*confirmation_,
+                                                              log_.value().get_incarnation());
+}
+
+Task<> Backup::read_source_confirmation(IncarnationId incarnation) {
+  // The commits are copied without it.
+  const auto confirmation = co_await source_confirmations_.find_new_confirmation(incarnation);
+  if (confirmation && *confirmation) confirmation_ = *confirmation;
+}
+
 Task<Status> Backup::copy_present_position() {
+  const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(proto::Lease lease, co_await read_source_lease());
   const bool is_opening = !log_ || log_->get_incarnation().value != lease.incarnation();
   if (is_opening) {
@@ -69,12 +84,19 @@ Task<Status> Backup::copy_present_position() {
   }
   const LogState* base = log_->get_state();
   if (base != nullptr) orphan_sweeper_.handle_position(*base);
-  if (is_opening || base->next_slot != lease.next_slot() || lease.is_backup()) {
+  if (lease.is_backup()) co_await read_source_confirmation(log_->get_incarnation());
+  const bool may_have_other_history = is_opening || lease.holder_id() != compared_holder_id_;
+  if (may_have_other_history || base->next_slot != lease.next_slot() || lease.is_backup()) {
     const SlotIndex slot_limit = log_->get_pointer().next_slot() + options_.checkpoint_interval;
     CO_ASSIGN_OR_RETURN(FetchedLog source_log,
                         co_await fetch_log(source_, lease, base, slot_limit));
+    // Otherwise the checksum chain of the new slots, or `copy_position`, compares the histories.
+    if (may_have_other_history && source_log.continues_base && source_log.slots.empty())
+      CO_RETURN_IF_ERROR(co_await log_->check_same_history(source_, lease));
     CO_RETURN_IF_ERROR(co_await copy_position(std::move(source_log)));
+    compared_holder_id_ = lease.holder_id();
   }
+  if (!lease.is_backup()) confirmation_ = {log_->get_state()->next_slot, start_time};
   orphan_sweeper_.handle_position(*log_->get_state());
   if (is_opening) CO_RETURN_IF_ERROR(co_await log_->record_log_end());
   if (base != nullptr && !has_completed_fences_)

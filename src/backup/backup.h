@@ -4,6 +4,7 @@
 #include "backup/object_copier.h"
 #include "backup/orphan_sweeper.h"
 #include "backup/returned_objects.h"
+#include "log/backup_confirmations.h"
 
 namespace fenceline {
 
@@ -14,6 +15,9 @@ struct BackupOptions {
   SlotIndex checkpoint_interval = 1024;
   /// See `ObjectCopier`.
   std::function<Executor()> get_executor;
+  /// These may be null.
+  std::shared_ptr<const StoreClock> source_clock;
+  std::shared_ptr<const StoreClock> target_clock;
 };
 
 struct BackupStatus {
@@ -48,6 +52,13 @@ class Backup {
   /// Advances the target to the source's present position. Errors: kObjectNotInPrerequisiteState
   /// and kUnsupportedFormatVersion are permanent. After any other, call it again.
   Task<Status> run_pass();
+  /// Follows a successful pass. Records for the target's replicas when it had every commit. For a
+  /// source that is a backup, that is the time which the source records.
+  Task<Status> record_confirmation();
+  /// It may run beside the other functions.
+  Task<Status> delete_old_confirmations() const {
+    return target_confirmations_.delete_old_confirmations();
+  }
 
   /// Returns when `run_sweep` is due, if the last pass has succeeded and the target needs one.
   std::optional<TimePoint> get_sweep_time() const;
@@ -61,6 +72,8 @@ class Backup {
   /// For a source that is a backup, `next_slot` is that of its last listed `proto::LogEnd`.
   Task<Result<proto::Lease>> read_source_lease();
   Task<Status> copy_present_position();
+  /// Precedes the read of the log of a source that is a backup.
+  Task<> read_source_confirmation(IncarnationId incarnation);
   Task<Status> copy_position(FetchedLog source_log);
   Task<Status> copy_returned_objects();
   /// Waits for a pass that opens the target's log, if the last one has failed.
@@ -75,6 +88,12 @@ class Backup {
   /// Of a source that is a backup, and when to list it again.
   std::optional<proto::LogEnd> source_end_;
   TimePoint source_listing_time_ = make_deadline(options_.listing_delay);
+  /// The holder of the source's `lease` when its log was last compared with the target's.
+  std::uint64_t compared_holder_id_ = 0;
+  ConfirmationReader source_confirmations_{source_, options_.source_clock};
+  ConfirmationWriter target_confirmations_{target_, options_.target_clock};
+  /// What the last pass confirms if it has succeeded.
+  std::optional<BackupConfirmation> confirmation_;
   ReturnedObjects returned_objects_{source_, target_};
   OrphanSweeper orphan_sweeper_{target_, [this] { return fetch_target_state(); }};
   BackupStatus status_;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/assertion.h"
+#include "common/checksum.h"
 #include "common/concurrency.h"
 #include "history/history_reader.h"
 #include "log/database_identity.h"
@@ -167,7 +168,10 @@ Task<Status> BackupLog::check_continuation(ObjectReader& source, const LogState&
   const SlotIndex next_slot = has_state_ ? state_.next_slot : pointer_.next_slot();
   const Epoch epoch = has_state_ ? state_.get_epoch() : Epoch{pointer_.epoch()};
   if (next_slot == 0) co_return Status();
-  if (state.next_slot >= next_slot && state.find_epoch_before(next_slot) == epoch) {
+  const bool has_other_last_slot =
+      has_state_ && state.next_slot == next_slot && state.last_checksum != state_.last_checksum;
+  if (!has_other_last_slot && state.next_slot >= next_slot &&
+      state.find_epoch_before(next_slot) == epoch) {
     const SlotIndex index = state.epochs.at(epoch).takeover_slot;
     const std::string key = format_slot_key(index);
     CO_ASSIGN_OR_RETURN(const ObjectContent original, co_await read_if_present(source, key));
@@ -182,6 +186,15 @@ Task<Status> BackupLog::check_continuation(ObjectReader& source, const LogState&
   co_return make_refusal(fmt::format(
       "the source was restored: its log at lsn={} does not continue the backup's at lsn={}",
       state.lsn, state_.lsn));
+}
+
+Task<Status> BackupLog::check_same_history(ObjectReader& source, proto::Lease lease) const {
+  CO_ASSIGN_OR_RETURN(const ObjectContent last_slot,
+                      co_await read_if_present(source, format_slot_key(state_.next_slot - 1)));
+  if (compute_checksum(last_slot.bytes.get_view()) == state_.last_checksum) co_return Status();
+  // A checkpoint can have replaced that slot.
+  CO_ASSIGN_OR_RETURN(const FetchedLog log, co_await fetch_log(source, lease, nullptr, 0));
+  co_return co_await check_continuation(source, log.state);
 }
 
 Task<Status> BackupLog::write_log_end(Epoch epoch) const {

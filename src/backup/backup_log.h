@@ -31,6 +31,8 @@ class BackupLog {
   /// Errors: kObjectNotInPrerequisiteState if `state` of `source` lacks a slot of this log, or has
   /// another incarnation.
   Task<Status> check_continuation(ObjectReader& source, const LogState& state) const;
+  /// Does the same for a source with `lease` that has no slot after this log. Requires a state.
+  Task<Status> check_same_history(ObjectReader& source, proto::Lease lease) const;
 
   /// Both require the objects of the new state. After an error, open the log again.
   Task<Status> append_slots(FetchedLog log);

@@ -1,10 +1,12 @@
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <boost/asio/signal_set.hpp>
 
 #include "backup/primary_link.h"
 #include "cli/commands.h"
+#include "cli/queued_sink.h"
 #include "cli/store_options.h"
 #include "common/concurrency.h"
 #include "common/runtime.h"
@@ -19,9 +21,11 @@ using namespace std::chrono_literals;
 constexpr Duration kPassInterval = 250ms;
 constexpr Duration kMaxRetryDelay = 5s;
 constexpr Duration kProgressInterval = 2s;
+constexpr Duration kConfirmationDeletionInterval = 5min;
 /// Without --follow, the command fails after this many passes in a row without progress.
 constexpr int kMaxFailureCount = 4;
 constexpr std::size_t kTransferThreadCount = 8;
+constexpr const char* kProgressLoggerName = "progress";
 
 struct BackupCommandOptions {
   S3Options source;
@@ -35,8 +39,10 @@ struct BackupCommandOptions {
 };
 
 Result<std::unique_ptr<ObjectStore>> open_target(const BackupCommandOptions& options,
-                                                 StoreCredentials credentials) {
+                                                 StoreCredentials credentials,
+                                                 std::shared_ptr<StoreClock> clock) {
   S3Options target = options.source;
+  target.clock = std::move(clock);
   target.store_url = options.target_url;
   target.endpoint = options.target_endpoint.value_or(target.endpoint);
   target.kms_key_id = options.target_kms_key.value_or(target.kms_key_id);
@@ -54,8 +60,20 @@ Result<std::unique_ptr<ObjectStore>> open_target(const BackupCommandOptions& opt
   return create_s3_store(target, std::move(credentials), nullptr);
 }
 
+/// Warnings go to the standard output, and progress to the standard error. Neither blocks a pass.
+void start_backup_log() {
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", create_queued_sink(STDOUT_FILENO)));
+  spdlog::set_level(spdlog::level::warn);
+  const auto progress =
+      std::make_shared<spdlog::logger>(kProgressLoggerName, create_queued_sink(STDERR_FILENO));
+  progress->set_pattern("%v");
+  spdlog::register_logger(progress);
+}
+
 /// The transfers and the link still use the stores, so no destructor may run.
 [[noreturn]] void exit_with_report(const BackupStatus& status, const Status& result) {
+  spdlog::apply_all([](const std::shared_ptr<spdlog::logger>& logger) { logger->flush(); });
   fmt::println("lsn={} copied_objects={} copied_bytes={}", status.lsn, status.counts.object_count,
                status.counts.byte_count);
   if (!result) fmt::println(stderr, "fenceline: {}", result.error().message);
@@ -81,7 +99,7 @@ Task<> print_progress(const BackupStatus& status, const PrimaryLink& link) {
         "reaches_primary={}",
         status.lsn, std::max(status.lsn, status.source_lsn), status.counts.object_count,
         status.counts.byte_count, status.counts.found_count, link.has_primary());
-    if (std::exchange(last_line, line) != line) fmt::println(stderr, "{}", line);
+    if (std::exchange(last_line, line) != line) spdlog::get(kProgressLoggerName)->info("{}", line);
   }
 }
 
@@ -91,6 +109,27 @@ void report_deletion(const Status& status) {
 
 Task<> follow_late_uploads(Backup& backup) {
   for (;; co_await sleep_for(kPassInterval)) report_deletion(co_await backup.delete_late_uploads());
+}
+
+Task<> follow_old_confirmations(const Backup& backup) {
+  while (true) {
+    co_await sleep_for(kConfirmationDeletionInterval);
+    report_deletion(co_await backup.delete_old_confirmations());
+  }
+}
+
+/// The commits do not depend on it, so a failure only causes a warning, unless `has_failed_before`.
+Task<bool> confirm_pass(Backup& backup, int max_attempt_count, bool has_failed_before) {
+  Status status;
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    status = co_await backup.record_confirmation();
+    if (status) co_return true;
+  }
+  if (!has_failed_before) {
+    spdlog::warn("cannot write to {}, so the backup's replicas will exceed --max-staleness: {}",
+                 kConfirmationPrefix, status.error().message);
+  }
+  co_return false;
 }
 
 Task<> sweep_when_due(Backup& backup, bool waits) {
@@ -105,12 +144,15 @@ Task<Status> run_passes(Backup& backup, PrimaryLink& link, bool follows) {
   constexpr std::array kPermanentCodes{kObjectNotInPrerequisiteState, kUnsupportedFormatVersion};
   co_await link.wait_for_delivery();
   const BackupStatus& status = backup.get_status();
+  bool is_confirmed = true;
   for (int failure_count = 0;;) {
     const std::uint64_t object_count = status.counts.object_count;
     const Status result = co_await backup.run_pass();
     const bool has_progress = status.counts.object_count > object_count && !status.is_blocked;
     failure_count = result || has_progress ? 0 : failure_count + 1;
     if (result) {
+      is_confirmed = co_await confirm_pass(backup, follows ? 1 : kMaxFailureCount, !is_confirmed);
+      if (!follows) report_deletion(co_await backup.delete_old_confirmations());
       // A failed sweep closes the log, which only another pass would open.
       if (!follows) report_deletion(co_await backup.delete_late_uploads());
       co_await sweep_when_due(backup, !follows);
@@ -129,12 +171,15 @@ Task<Status> run_passes(Backup& backup, PrimaryLink& link, bool follows) {
 }
 
 Status run_backup(BackupCommandOptions options) {
-  spdlog::set_level(spdlog::level::warn);
+  start_backup_log();
+  const auto target_clock = std::make_shared<StoreClock>();
+  options.backup.target_clock = target_clock;
+  options.backup.source_clock = options.source.clock = std::make_shared<StoreClock>();
   options.source.thread_count = kTransferThreadCount / 2;
   ASSIGN_OR_RETURN(const StoreCredentials credentials, load_store_credentials());
   AdmissionController admission(options.request_limit);
   ASSIGN_OR_RETURN(const auto source, create_s3_store(options.source, credentials, &admission));
-  ASSIGN_OR_RETURN(const auto target, open_target(options, credentials));
+  ASSIGN_OR_RETURN(const auto target, open_target(options, credentials, target_clock));
   ASSIGN_OR_RETURN(const StoreHashes source_hashes,
                    compute_store_hashes(options.source.store_url, options.source.endpoint));
   const EventLoop loop("backup");
@@ -147,7 +192,10 @@ Status run_backup(BackupCommandOptions options) {
   spawn_task(executor, link.send_reports());
   spawn_task(executor, link.follow_lease_holder());
   spawn_task(executor, print_progress(backup.get_status(), link));
-  if (options.follows) spawn_task(executor, follow_late_uploads(backup));
+  if (options.follows) {
+    spawn_task(executor, follow_late_uploads(backup));
+    spawn_task(executor, follow_old_confirmations(backup));
+  }
   const Status result = block_on(executor, run_passes(backup, link, options.follows));
   exit_with_report(backup.get_status(), result);
 }

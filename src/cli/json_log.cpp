@@ -1,10 +1,12 @@
 #include "cli/json_log.h"
 
 #include <absl/time/time.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
+
+#include "cli/queued_sink.h"
 
 namespace fenceline {
 namespace {
@@ -29,8 +31,8 @@ class JsonFormatter final : public spdlog::formatter {
 }  // namespace
 
 void start_json_log(std::string server_name) {
-  const auto logger = std::make_shared<spdlog::logger>(
-      std::move(server_name), std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  const auto logger =
+      std::make_shared<spdlog::logger>(std::move(server_name), create_queued_sink(STDERR_FILENO));
   logger->set_formatter(std::make_unique<JsonFormatter>());
   spdlog::set_default_logger(logger);
 }

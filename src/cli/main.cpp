@@ -1,3 +1,4 @@
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
@@ -36,6 +37,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::Error& error) {
     return program.exit(error);
   } catch (const std::exception& error) {
+    spdlog::default_logger()->flush();
     fmt::println(stderr, "fenceline: {}", error.what());
     // A server that failed to start still has threads, so no destructor may run.
     std::fflush(nullptr);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "log/backup_confirmations.h"
 #include "log/database_identity.h"
 #include "log/effects.h"
 #include "log/history_format.pb.h"
@@ -119,7 +120,7 @@ class Reincarnation {
     CO_RETURN_IF_ERROR(
         co_await swap_object(kIdentityKey, encode_identity(identity), old_identity.entity_tag));
     // Nothing reads them once `lease` is not that of a backup.
-    if (last_lease.is_backup()) std::ignore = co_await delete_log_ends();
+    if (last_lease.is_backup()) std::ignore = co_await delete_backup_records();
     co_return ReincarnationReport{identity.incarnation, point.state.lsn, point.state.tables.size(),
                                   losses.unverified_count};
   }
@@ -148,12 +149,15 @@ class Reincarnation {
                          result.error().message);
   }
 
-  Task<Status> delete_log_ends() {
-    CO_ASSIGN_OR_RETURN(const auto listing, co_await writer_.list_objects(
-                                                std::string(kLogEndPrefix), "", make_options()));
+  Task<Status> delete_backup_records() {
     std::vector<std::string> keys;
-    for (const ListedObject& listed : listing) {
-      if (parse_log_end_key(listed.key)) keys.push_back(listed.key);
+    for (const std::string_view prefix : {kLogEndPrefix, kConfirmationPrefix}) {
+      CO_ASSIGN_OR_RETURN(const auto listing,
+                          co_await writer_.list_objects(std::string(prefix), "", make_options()));
+      for (const ListedObject& listed : listing) {
+        if (parse_log_end_key(listed.key) || parse_confirmation_key(listed.key))
+          keys.push_back(listed.key);
+      }
     }
     CO_RETURN_IF_ERROR(co_await writer_.delete_objects(std::move(keys), make_options()));
     co_return Status();

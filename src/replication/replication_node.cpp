@@ -29,6 +29,8 @@ constexpr Duration kWarningInterval = 10s;
 constexpr int kForeignHistoryExitStatus = 3;
 /// A server that is not cut off confirms its position several times within this interval.
 constexpr Duration kMaxConfirmationInterval = 1s;
+/// A backup that follows its source writes one confirmation each second.
+constexpr Duration kMaxBackupPollInterval = 1s;
 /// Each server sends two probes within this time.
 constexpr Duration kDepartureDelay = 600ms;
 
@@ -121,6 +123,8 @@ void ReplicationNode::start_protocol(IncarnationId incarnation) {
     probe_transport_->serve_probes(std::bind_front(&ReplicationNode::answer_probe, this));
   spawn_task(get_executor(), run_ticks());
   if (services_.unanswered_uploads) spawn_task(get_executor(), repeat_deletions());
+  if (services_.backup_confirmations)
+    spawn_task(get_executor(), follow_backup_confirmations(incarnation));
 }
 
 void ReplicationNode::post_event(std::function<void()> event) {
@@ -221,7 +225,10 @@ void ReplicationNode::publish_server_time(TimePoint event_time) {
 
 /// Makes the protocol's state visible to other threads.
 void ReplicationNode::publish_state() {
-  staleness_clock_.publish_confirmation(node_->get_staleness_tracker());
+  const StalenessTracker& tracker = node_->get_staleness_tracker();
+  // The end of a backup's log can be arbitrarily far behind its database.
+  if (!services_.backup_confirmations) staleness_clock_.publish_confirmation(tracker);
+  knows_other_candidate_ = tracker.get_candidate_count() > 1;
   const ProtocolNode::Term* term = node_->get_term();
   const Epoch epoch = term != nullptr ? term->pipeline.get_epoch() : Epoch();
   const std::scoped_lock lock(mutex_);
@@ -238,7 +245,7 @@ void ReplicationNode::publish_state() {
   primary_expiry_ = node_->get_primary_expiry();
   is_takeover_imminent_ = node_->is_takeover_imminent();
   is_stepping_down_ = node_->is_stepping_down();
-  if (node_->is_caught_up()) caught_up_.set();
+  if (node_->is_caught_up() && !awaits_backup_confirmation_) caught_up_.set();
 }
 
 Task<> ReplicationNode::run_ticks() {
@@ -291,8 +298,29 @@ Task<> ReplicationNode::repeat_deletions() {
   }
 }
 
+Task<> ReplicationNode::follow_backup_confirmations(IncarnationId incarnation) {
+  const Duration interval =
+      options_.protocol.has_staleness_limit()
+          ? std::min(options_.protocol.max_staleness / 16, kMaxBackupPollInterval)
+          : kMaxBackupPollInterval;
+  while (!node_->is_caught_up()) co_await sleep_for(10ms);
+  for (std::optional<BackupConfirmation> pending;; co_await sleep_for(interval)) {
+    const auto found = co_await services_.backup_confirmations->find_new_confirmation(incarnation);
+    if (found && *found) pending = *found;
+    if (pending && node_->get_log().get_state().next_slot < pending->next_slot)
+      std::ignore = co_await fetch_latest_lsn(make_deadline(kMaxConfirmationInterval));
+    apply_event([&] {
+      awaits_backup_confirmation_ = false;
+      if (!pending || node_->get_log().get_state().next_slot < pending->next_slot) return;
+      staleness_clock_.publish_confirmation_time(pending->time);
+      pending.reset();
+    });
+  }
+}
+
 void ReplicationNode::log_staleness() {
-  if (!staleness_clock_.is_confirmed()) return;
+  const bool has_searched_backup = services_.backup_confirmations && !awaits_backup_confirmation_;
+  if (!staleness_clock_.is_confirmed() && !has_searched_backup) return;
   const Status status = check_staleness();
   if (std::exchange(is_logged_as_stale_, !status) == !status) return;
   if (!status) return spdlog::warn("refusing queries: {}", status.error().message);
@@ -602,6 +630,14 @@ Status ReplicationNode::check_staleness() const {
   const bool is_confirmed = staleness_clock_.is_confirmed();
   const Duration staleness = get_staleness();
   if (is_confirmed && staleness <= protocol.max_staleness) return {};
+  if (services_.backup_confirmations) {
+    return make_error(ErrorCode::kSerializationFailure,
+                      "{} serves a backup that may lack commits of its source: staleness_ms={}, "
+                      "max_staleness_ms={}; run `fenceline backup --follow`, or serve a stopped "
+                      "backup with --max-staleness=0",
+                      options_.name, is_confirmed ? std::to_string(staleness / 1ms) : "unknown",
+                      protocol.max_staleness / 1ms);
+  }
   return make_error(ErrorCode::kSerializationFailure,
                     "{} has not confirmed its log position with the store or the candidates: "
                     "staleness_ms={}, max_staleness_ms={}; retry on another server",

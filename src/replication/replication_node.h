@@ -9,6 +9,7 @@
 #include "catalog/catalog.h"
 #include "common/event.h"
 #include "common/runtime.h"
+#include "log/backup_confirmations.h"
 #include "object_store/admission_control.h"
 #include "object_store/unanswered_uploads.h"
 #include "replication/commit_log.h"
@@ -57,6 +58,8 @@ struct ReplicationServices {
   /// These may be null.
   std::shared_ptr<const StoreClock> store_clock;
   std::shared_ptr<UnansweredUploads> unanswered_uploads;
+  /// Null unless the store is a backup. Only its confirmations then confirm this server's position.
+  std::shared_ptr<ConfirmationReader> backup_confirmations;
 };
 
 /// Drives a `ProtocolNode` with the real store, network and clock. It has a thread of its own, so
@@ -97,6 +100,10 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::vector<ReplicaStatus> get_replicas() const override;
   std::vector<PendingChange> get_pending_changes() const override;
   std::optional<Duration> get_backup_lag() const override;
+  /// Whether this candidate is not the primary, and knows another one that may be.
+  bool may_have_successor() const {
+    return knows_other_candidate_ && get_role() == ServerRole::kStandby;
+  }
   /// The peer address from which this server last requested the stream. Initially empty.
   std::string get_primary_address() const;
   /// Whether this process has had a message from another primary, or from a stopping candidate,
@@ -130,6 +137,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   void log_failure(const Effect& effect, const Error& error);
   Task<> run_ticks();
   Task<> repeat_deletions();
+  Task<> follow_backup_confirmations(IncarnationId incarnation);
   void publish_state();
   void publish_server_time(TimePoint event_time);
   void log_staleness();
@@ -160,6 +168,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::optional<AsyncValue<bool>> last_log_pass_;
   std::optional<StreamSubscriber> subscriber_;
   std::optional<ProbeTransport> probe_transport_;
+  bool awaits_backup_confirmation_ = services_.backup_confirmations != nullptr;
   bool is_logged_as_stale_ = false;
   bool is_time_corrected_ = false;
   /// By the name of the operation, which is a literal.
@@ -174,6 +183,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::atomic<bool> is_takeover_imminent_ = false;
   std::atomic<bool> has_reached_predecessor_ = false;
   std::atomic<bool> is_stepping_down_ = false;
+  std::atomic<bool> knows_other_candidate_ = false;
 
   mutable std::mutex mutex_;
   /// The last transaction begun. Its epoch is 0 without a term.

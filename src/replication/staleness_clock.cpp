@@ -28,7 +28,15 @@ void StalenessClock::publish_confirmation(const StalenessTracker& tracker) {
   const auto& confirmation = tracker.get_confirmation();
   if (!confirmation || std::exchange(confirmation_time_, confirmation->time) == confirmation->time)
     return;
-  const Duration staleness = tracker.get_staleness();
+  publish_staleness(tracker.get_staleness());
+}
+
+void StalenessClock::publish_confirmation_time(TimePoint time) {
+  if (!is_confirmed() || event_time_ - time < get_staleness())
+    publish_staleness(event_time_ - time);
+}
+
+void StalenessClock::publish_staleness(Duration staleness) {
   boot_time_ = event_readings_.boot_time - staleness;
   wall_time_ = event_readings_.wall_time - staleness;
   publication_time_ = event_time_;

@@ -23,6 +23,9 @@ class StalenessClock {
   EventTime start_event();
   /// Call it after each event of the tracker.
   void publish_confirmation(const StalenessTracker& tracker);
+  /// Replaces `publish_confirmation` for a confirmation at `time` on the monotonic clock. Call it
+  /// within an event. It ignores a time before the last one.
+  void publish_confirmation_time(TimePoint time);
 
   /// The time since the confirmation, or since construction without one. Thread-safe.
   Duration get_staleness() const;
@@ -32,6 +35,8 @@ class StalenessClock {
   TimePoint get_publication_time() const { return publication_time_; }
 
  private:
+  void publish_staleness(Duration staleness);
+
   // Used only on the protocol's thread.
   SuspensionGuard::ClockReadings event_readings_ = SuspensionGuard::read_clocks();
   TimePoint event_time_ = Clock::now();

@@ -57,6 +57,8 @@ class StalenessTracker {
   /// it receives heartbeats.
   bool is_log_read_due() const;
   bool knows_candidate(const std::string& address) const;
+  /// Includes this server if it is a candidate.
+  std::size_t get_candidate_count() const { return candidates_.size(); }
   bool is_departing() const { return is_departing_; }
 
   /// Like `LogReader::read_to_end`, and takes the outcome as evidence. One call at a time.

@@ -172,7 +172,10 @@ Task<Status> QueryHandler::run() {
     if (!status && status.error().code == ErrorCode::kQueryCanceled && activity_.is_terminated())
       co_return status;
     if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
-    if (!status && status.error().code == ErrorCode::kAdminShutdown)
+    const bool has_lost_primary = !status &&
+                                  status.error().code == ErrorCode::kReadOnlyTransaction &&
+                                  has_reported_primary_ && may_have_successor_();
+    if (has_lost_primary || (!status && status.error().code == ErrorCode::kAdminShutdown))
       co_return std::unexpected(activity_.make_final_error(std::move(status).error()));
     if (!status) co_await report_error(status.error());
     is_skipping_ = !status;
@@ -746,6 +749,7 @@ void QueryHandler::append_notices() {
 void QueryHandler::append_ready() {
   for (const ParameterChange& change : session_.take_parameter_changes()) {
     append_parameter_status(output_, change.name, change.value);
+    has_reported_primary_ |= change.name == "in_hot_standby" && change.value == "off";
   }
   append_ready_for_query(output_, std::to_underlying(session_.get_transaction_status()));
   if (!block_statements_.empty() &&

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -23,15 +24,18 @@ namespace fenceline {
 class QueryHandler {
  public:
   /// Once `is_draining` is set, a statement outside a transaction ends the connection, unless it
-  /// `is_allowed_in_shutdown`.
+  /// `is_allowed_in_shutdown`. While `may_have_successor` returns true, so does a refused write in
+  /// a session that has had a primary, because a pool replaces only a closed connection.
   QueryHandler(ClientSocket& socket, Session& session, ConnectionActivity& activity,
-               const Runtime& runtime, const std::atomic<bool>& is_draining)
+               const Runtime& runtime, const std::atomic<bool>& is_draining,
+               const std::function<bool()>& may_have_successor)
       : socket_(socket),
         output_(socket.get_output()),
         session_(session),
         activity_(activity),
         runtime_(runtime),
-        is_draining_(is_draining) {}
+        is_draining_(is_draining),
+        may_have_successor_(may_have_successor) {}
 
   /// Returns when the client leaves, or with the error that ends the connection.
   Task<Status> run();
@@ -104,6 +108,9 @@ class QueryHandler {
   ConnectionActivity& activity_;
   const Runtime& runtime_;
   const std::atomic<bool>& is_draining_;
+  const std::function<bool()>& may_have_successor_;
+  /// Whether the client was ever told that this server is the primary.
+  bool has_reported_primary_ = false;
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
   /// Whether the last message has bound the unnamed portal, whose Execute would fail without a

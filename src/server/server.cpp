@@ -145,7 +145,8 @@ class Server {
     spawn_task(control_loop_.get_executor(), follow_user_changes(*services_));
     if (filler_) run_task(wait_for_pool());
     signal_thread = {};
-    sql_listener_->open_sessions(*services_, identity.peer_secret);
+    sql_listener_->open_sessions(*services_, identity.peer_secret,
+                                 [this] { return replication_->may_have_successor(); });
     spdlog::info("ready: listen={} lsn={} query_memory={}MiB", options_.sql_address,
                  catalog_->get_snapshot()->get_lsn(), get_memory_budget() >> 20);
     return {};
@@ -361,6 +362,8 @@ class Server {
     ReplicationServices services{*store_,   writer_,    *network_,  *cache_,
                                  *catalog_, admission_, set_members};
     services.store_clock = store_clock_;
+    if (identity.is_backup)
+      services.backup_confirmations = std::make_shared<ConfirmationReader>(*store_, store_clock_);
     if (writer_ != nullptr) services.unanswered_uploads = unanswered_uploads_;
     if (staged_loader_) {
       services.on_announcement =

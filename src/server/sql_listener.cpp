@@ -129,7 +129,9 @@ Status SqlListener::listen() {
   return {};
 }
 
-void SqlListener::open_sessions(const SessionServices& services, std::string cluster_secret) {
+void SqlListener::open_sessions(const SessionServices& services, std::string cluster_secret,
+                                std::function<bool()> may_have_successor) {
+  may_have_successor_ = std::move(may_have_successor);
   cluster_secret_ = std::move(cluster_secret);
   services_ = &services;
 }
@@ -206,7 +208,7 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
   CO_RETURN_IF_ERROR(session.set_role_defaults(user.settings));
   CO_RETURN_IF_ERROR(apply_parameters(session, startup));
   ConnectionActivity activity(socket, session, *services.activity);
-  QueryHandler handler(socket, session, activity, runtime_, is_draining_);
+  QueryHandler handler(socket, session, activity, runtime_, is_draining_, may_have_successor_);
   {
     const std::scoped_lock lock(mutex_);
     CO_RETURN_IF_ERROR(check_session_limit());

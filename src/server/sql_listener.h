@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <string>
 
@@ -26,7 +27,9 @@ class SqlListener {
 
   /// Clients get 57P03 until `open_sessions`.
   [[nodiscard]] Status listen();
-  void open_sessions(const SessionServices& services, std::string cluster_secret);
+  /// See `QueryHandler` for `may_have_successor`.
+  void open_sessions(const SessionServices& services, std::string cluster_secret,
+                     std::function<bool()> may_have_successor);
 
   /// Refuses new clients and transactions, and returns once no statement or transaction is in
   /// progress, or at `deadline`.
@@ -59,6 +62,7 @@ class SqlListener {
   HandshakePool handshake_pool_{tls_ != nullptr ? options_.io_thread_count : 0,
                                 std::max(options_.max_connection_count, kMinHandshakeQueueSize)};
   std::string cluster_secret_;
+  std::function<bool()> may_have_successor_;
   std::atomic<const SessionServices*> services_ = nullptr;
   std::atomic<bool> is_draining_ = false;
   std::atomic<std::uint32_t> last_process_id_ = 0;

@@ -245,6 +245,27 @@ def test_slots_of_an_interrupted_run_do_not_follow_those_of_a_copy(start_cluster
     assert parse_report(backup.run_offline_command("verify"))["lsn"] == lsn
 
 
+@pytest.mark.parametrize("extra_count", [0, 3], ids=["equal", "shorter"])
+def test_backup_of_a_diverged_copy_is_refused_without_a_new_slot(start_cluster, extra_count):
+    cluster = start_cluster(replicas=0)
+    backup, original_backup = Backup(cluster), Backup(cluster, "original-backup")
+    statement = "INSERT INTO notes VALUES ('{}')"
+    _, original, copy, _ = create_diverged_copies(
+        cluster, backup, [statement.format("a")], [statement.format("b")] * (1 + extra_count)
+    )
+    backup.source_arguments = copy.store_arguments
+    original_backup.source_arguments = original.store_arguments
+    for target in (backup, original_backup, backup):
+        parse_report(target.run_backup())
+    objects = read_objects(backup)
+    for source in (original, original_backup):
+        backup.source_arguments = source.store_arguments
+        result = backup.run_backup()
+        assert result.returncode == 1
+        assert "give --to an empty prefix" in result.stderr
+    assert read_objects(backup) == objects
+
+
 @pytest.mark.parametrize("note", ["x", "original", "a row of the original"])
 def test_objects_of_an_interrupted_run_are_not_taken_for_those_of_a_copy(start_cluster, note):
     cluster = start_cluster(replicas=0)

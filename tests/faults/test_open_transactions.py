@@ -165,6 +165,33 @@ def test_former_primary_reports_a_commit_in_a_read_write_transaction(start_deplo
         client.execute(TRANSFER)
 
 
+@pytest.mark.parametrize("loses_store", [False, True], ids=["switchover", "lost_store"])
+def test_refused_write_ends_a_session_of_the_former_primary(start_deployment, stack, loses_store):
+    deployment = start_deployment("--lease-period=4s", replicas=0)
+    primary, standby = deployment.candidates
+    writes = [TRANSFER, "BEGIN READ WRITE", "SELECT pg_advisory_lock(1)", "CREATE TABLE t (id int)"]
+    open_connection(stack, deployment, TABLES)
+    pool = [open_connection(stack, deployment, "SELECT 1") for _ in writes]
+    with deployment.connect(standby.name) as reader:
+        for _ in range(2):
+            with expect_error("25006"):
+                reader.execute(TRANSFER)
+    with expect_error("25006"):
+        pool[0].execute(f"BEGIN READ ONLY; {TRANSFER}")
+    pool[0].rollback()
+
+    if loses_store:
+        deployment.store.add_fault("disconnect", access_key=primary.name)
+    else:
+        primary.process.send_signal(signal.SIGUSR1)
+    deployment.wait_for_primary(excluded=primary)
+    for connection, write in zip(pool, writes, strict=True):
+        assert fetch_value(connection, "SHOW in_hot_standby") == "on"
+        with expect_error("25006"):
+            connection.execute(write)
+        assert connection.closed
+
+
 SET_LATEST = "SELECT set_config('fenceline.read_consistency', 'latest', true)"
 
 

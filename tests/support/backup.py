@@ -85,7 +85,9 @@ class Backup:
 
     @contextlib.contextmanager
     def connect(self, role="replica", *options):
-        """Yields a connection to a new server on the backup."""
+        """Yields a connection to a new server on the backup. A replica has no staleness limit."""
+        if role == "replica":
+            options = ("--max-staleness=0", *options)
         password = psycopg.conninfo.conninfo_to_dict(self.cluster.primary_dsn)["password"]
         with self.start_server(role, *options) as server:
             server.wait_until_ready()

@@ -38,10 +38,12 @@ class BackupOfLog : public testing::Test {
     proto::Lease lease;
     lease.set_incarnation(log_.incarnation.value);
     lease.set_next_slot(log_.next_slot);
+    lease.set_holder_id(holder_id_);
     write_object(kLeaseKey, encode_log_object(lease));
   }
 
   void take_over(std::uint64_t writer_id) {
+    holder_id_ = writer_id;
     append_slot(log_.make_takeover_slot(log_.get_epoch().get_next(), writer_id, ""));
     const auto [pointer, snapshot] = encode_checkpoint(log_);
     write_object(format_snapshot_key(pointer), snapshot);
@@ -55,6 +57,7 @@ class BackupOfLog : public testing::Test {
     return run_to_completion(read_stored_log(target_)).value().lsn;
   }
 
+  std::uint64_t holder_id_ = 1;
   MemoryObjectStore source_;
   MemoryObjectStore target_;
   LogState log_{IncarnationId{7}};
@@ -91,6 +94,24 @@ TEST_F(BackupOfLog, refuses_a_source_that_was_restored_and_has_grown_again) {
   const Status status = run_to_completion(backup_.run_pass());
   ASSERT_FALSE(status);
   EXPECT_THAT(status.error().message, testing::HasSubstr("the source was restored"));
+}
+
+TEST_F(BackupOfLog, refuses_a_diverged_source_with_an_equally_long_log) {
+  const LogState common_log = log_;
+  take_over(2);
+  append_commit();
+  write_lease();
+  EXPECT_EQ(run_backup(), Lsn{2});
+  log_ = common_log;
+  take_over(3);
+  append_commit();
+  write_lease();
+  Backup next_run(source_, target_, {});
+  for (Backup* backup : {&backup_, &next_run}) {
+    const Status status = run_to_completion(backup->run_pass());
+    ASSERT_FALSE(status);
+    EXPECT_THAT(status.error().message, testing::HasSubstr("does not continue the backup's"));
+  }
 }
 
 TEST_F(BackupOfLog, verification_takes_no_object_of_an_unfinished_pass_for_an_orphan) {

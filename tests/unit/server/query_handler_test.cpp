@@ -15,7 +15,9 @@ Task<> serve_connection(TestDatabase& database, asio::ip::tcp::acceptor& accepto
   ActivityRegistry registry(nullptr, [] { return std::nullopt; });
   ConnectionActivity activity(socket, session, registry);
   const std::atomic<bool> is_draining = false;
-  QueryHandler handler(socket, session, activity, database.runtime, is_draining);
+  const std::function<bool()> may_have_successor = [] { return false; };
+  QueryHandler handler(socket, session, activity, database.runtime, is_draining,
+                       may_have_successor);
   std::ignore = co_await handler.run();
   std::ignore = co_await socket.flush();
 }
