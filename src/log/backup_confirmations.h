@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "log/log_format.h"
-#include "object_store/object_store.h"
+#include "object_store/s3_store.h"
 #include "object_store/store_clock.h"
 
 /// The objects in which a backup records when it had every commit of its database.

@@ -6,11 +6,12 @@ import struct
 from support.waiting import wait_until
 
 OWNER_ROW_GROUPS = 'fenceline_partial_row_groups_total{source="owners"}'
-LINES = """CREATE TABLE lines AS
+LINES = """CREATE TABLE lines (id integer PRIMARY KEY, billed_at timestamptz, zone text, memo text);
+    INSERT INTO lines
     SELECT n AS id, timestamptz '2026-05-01 00:00+00' + n * interval '20 s' AS billed_at,
            CASE WHEN n % 2 = 0 THEN 'Asia/Almaty' ELSE 'Asia/Tokyo' END AS zone,
-           md5(n::text) AS memo
-    FROM generate_series(1, 200000) n"""
+           md5(n::text) || md5(n || 'x') AS memo
+    FROM generate_series(1, 260000) n"""
 SESSION_MONTH = "date_trunc('month', billed_at)"
 
 
@@ -38,12 +39,13 @@ def test_owner_evaluates_only_with_the_rules_of_the_asking_server(
     owner.environment["TZDIR"] = str(tmp_path / "outdated")
     owner.restart("--disk-cache=64MiB")
     asker.restart("--disk-cache=0B", "--memory-cache=4MiB")
-    bounds = itertools.count()
+    report_numbers = itertools.count()
 
     def check_report(time_zone, key):
         """Compares a new report with the primary's. Returns whether the owner has evaluated it."""
         report = f"""SELECT key::text, total FROM (SELECT {key} AS key, count(*) AS total
-            FROM lines WHERE id % 100000 <> {next(bounds)} GROUP BY 1) totals ORDER BY 1"""
+            FROM lines WHERE strpos(memo, 'x{next(report_numbers)}') = 0 GROUP BY 1) totals
+            ORDER BY 1"""
         initial_count = asker.get_metric(OWNER_ROW_GROUPS)
         results = []
         for name in (asker.name, "candidate-1"):
