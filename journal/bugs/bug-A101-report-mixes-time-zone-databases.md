@@ -10,6 +10,6 @@
 
 **Cause.** A partial plan had only the name of the session's zone, and an owner loaded its own rules. The same held for each zone that an argument or a column named.
 
-**Fix.** The plan has a digest of the session's zone and, if a function that reads the settings takes a text, of all zones. An owner with another digest declines. The digests cover the loaded transitions, because an update replaces the files under a running server. Sending the rules instead would not cover a name in a column.
+**Fix.** The plan has a digest of the session's zone and, if a function that reads the settings takes a text other than a unit or a pattern, of all zones. An owner with another digest declines. The digests cover the loaded transitions, because an update replaces the files under a running server. Sending the rules instead would not cover a name in a column.
 
 **Cost.** During an update of tzdata, such reports run on the asking server. The digest of all zones omits the variants in `posix/` and `right/`, and takes them to be of the same release.

@@ -38,6 +38,8 @@ constexpr std::size_t kCopyStepSize = 128 << 10;
 constexpr std::size_t kMaxInlineBatchSize = 1 << 20;
 /// After statement_timeout, a client that is only slow has this long to receive the error.
 constexpr Duration kTransferGracePeriod = std::chrono::seconds(2);
+/// A client that sends its next request within this time is not waiting in a pool.
+constexpr Duration kMaxBusyClientPause = std::chrono::milliseconds(50);
 /// How often a COPY that waits for input checks for a cancel request.
 constexpr Duration kCopyCancellationInterval = std::chrono::milliseconds(200);
 
@@ -172,10 +174,9 @@ Task<Status> QueryHandler::run() {
     if (!status && status.error().code == ErrorCode::kQueryCanceled && activity_.is_terminated())
       co_return status;
     if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
-    const bool has_lost_primary = !status &&
-                                  status.error().code == ErrorCode::kReadOnlyTransaction &&
-                                  has_reported_primary_ && may_have_successor_();
-    if (has_lost_primary || (!status && status.error().code == ErrorCode::kAdminShutdown))
+    if (!status &&
+        (status.error().code == ErrorCode::kAdminShutdown ||
+         (status.error().code == ErrorCode::kReadOnlyTransaction && record_refused_write())))
       co_return std::unexpected(activity_.make_final_error(std::move(status).error()));
     if (!status) co_await report_error(status.error());
     is_skipping_ = !status;
@@ -184,6 +185,8 @@ Task<Status> QueryHandler::run() {
       const Duration latency = Clock::now() - request_start_time_;
       record_statement_latency(latency);
       activity_.end_request(latency);
+      previous_request_end_time_ = request_start_time_ + latency;
+      if (closes_after_request_) co_return Status();
       // Without further input, `read_frame` flushes at once.
       if (!socket_.get_input().empty()) socket_.schedule_flush();
     }
@@ -728,6 +731,17 @@ Status QueryHandler::check_not_draining(const PreparedStatement& statement) cons
   return make_error(
       ErrorCode::kAdminShutdown,
       "the server is shutting down and did not run the statement; reconnect and retry");
+}
+
+/// psycopg 3.2.3 drops the SQLSTATE of a fatal error, so the first refusal is not fatal where the
+/// connection can end later.
+bool QueryHandler::record_refused_write() {
+  if (!has_reported_primary_ || !may_have_successor_()) return false;
+  // The client's ROLLBACK finds the connection closed.
+  closes_after_request_ = session_.get_transaction_status() != TransactionStatus::kIdle;
+  if (closes_after_request_) return false;
+  return std::exchange(has_refused_write_, true) ||
+         request_start_time_ - previous_request_end_time_ > kMaxBusyClientPause;
 }
 
 void QueryHandler::append_completion(std::string_view tag) {

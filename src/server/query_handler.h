@@ -95,6 +95,8 @@ class QueryHandler {
   Task<Status> flush_output(Deadline deadline);
   /// Errors: kAdminShutdown, which ends the connection.
   Status check_not_draining(const PreparedStatement& statement) const;
+  /// Follows kReadOnlyTransaction. Returns whether that error is fatal.
+  bool record_refused_write();
   /// When a statement that waits for the client ends the connection, and so releases its locks.
   Deadline get_transfer_deadline() const;
   void append_completion(std::string_view tag);
@@ -111,6 +113,9 @@ class QueryHandler {
   const std::function<bool()>& may_have_successor_;
   /// Whether the client was ever told that this server is the primary.
   bool has_reported_primary_ = false;
+  bool has_refused_write_ = false;
+  bool closes_after_request_ = false;
+  TimePoint previous_request_end_time_;
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
   /// Whether the last message has bound the unnamed portal, whose Execute would fail without a

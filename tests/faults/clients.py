@@ -2,6 +2,7 @@
 
 import contextlib
 import enum
+import re
 import sys
 import time
 
@@ -25,7 +26,10 @@ class ReadMode(enum.Enum):
 
 
 def is_outcome_unknown(error):
-    return error.sqlstate in (None, "08007")
+    # psycopg 3.2.3 reports a fatal 25006 with its message, but without its code.
+    if error.sqlstate is None:
+        return not re.search(r"consuming input failed: cannot .*not the primary", str(error))
+    return error.sqlstate == "08007"
 
 
 def fetch_value(connection, query):

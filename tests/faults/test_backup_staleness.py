@@ -35,6 +35,7 @@ def try_query(connection, query):
 def test_replica_refuses_while_the_backup_is_stopped_or_behind(start_cluster):
     cluster = start_cluster(replicas=0)
     backup = Backup(cluster)
+    backup.environment["AWS_ACCESS_KEY_ID"] = "candidate-backup"
     with (
         cluster.connect() as writer,
         backup.start_backup("--follow") as process,
@@ -53,7 +54,7 @@ def test_replica_refuses_while_the_backup_is_stopped_or_behind(start_cluster):
 
         # The confirmation does not apply before its slots.
         hold = cluster.store.add_fault(
-            "error", method="GET", key="backup/log/*", access_key="replica"
+            "error", method="GET", key="backup/log/*", access_key="candidate"
         )
         keys = backup.list_keys("confirmations/")
         process.send_signal(signal.SIGCONT)

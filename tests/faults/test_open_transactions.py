@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import time
 
 import psycopg
 import pytest
@@ -169,9 +170,14 @@ def test_former_primary_reports_a_commit_in_a_read_write_transaction(start_deplo
 def test_refused_write_ends_a_session_of_the_former_primary(start_deployment, stack, loses_store):
     deployment = start_deployment("--lease-period=4s", replicas=0)
     primary, standby = deployment.candidates
-    writes = [TRANSFER, "BEGIN READ WRITE", "SELECT pg_advisory_lock(1)", "CREATE TABLE t (id int)"]
+    writes = [TRANSFER, "BEGIN READ WRITE", "CREATE TABLE t (id int)"]
+    writes.append(
+        "SELECT * FROM savings FOR UPDATE" if loses_store else "SELECT pg_advisory_lock(1)"
+    )
     open_connection(stack, deployment, TABLES)
     pool = [open_connection(stack, deployment, "SELECT 1") for _ in writes]
+    idle, in_block = (open_connection(stack, deployment, "SELECT 1") for _ in range(2))
+    idle_time = time.monotonic()
     with deployment.connect(standby.name) as reader:
         for _ in range(2):
             with expect_error("25006"):
@@ -185,11 +191,22 @@ def test_refused_write_ends_a_session_of_the_former_primary(start_deployment, st
     else:
         primary.process.send_signal(signal.SIGUSR1)
     deployment.wait_for_primary(excluded=primary)
+    wait_until(lambda: time.monotonic() > idle_time + 0.1)
     for connection, write in zip(pool, writes, strict=True):
         assert fetch_value(connection, "SHOW in_hot_standby") == "on"
-        with expect_error("25006"):
-            connection.execute(write)
+        # Only the first refusal of a busy client leaves the connection open.
+        for _ in range(2):
+            if not connection.closed:
+                with pytest.raises(psycopg.Error, match="primary|during recovery"):
+                    connection.execute(write)
         assert connection.closed
+    with pytest.raises(psycopg.Error, match="not the primary"):
+        idle.execute(TRANSFER)
+    assert idle.closed
+    with expect_error("25006"):
+        in_block.execute(f"BEGIN; {TRANSFER}")
+    with pytest.raises(psycopg.OperationalError):
+        in_block.rollback()
 
 
 SET_LATEST = "SELECT set_config('fenceline.read_consistency', 'latest', true)"

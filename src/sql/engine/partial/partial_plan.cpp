@@ -8,6 +8,7 @@
 #include <duckdb/common/serializer/memory_stream.hpp>
 #include <duckdb/main/database.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <ranges>
 
 #include "common/cryptography.h"
 #include "schema/time_zone_digest.h"
@@ -61,8 +62,14 @@ bool may_name_time_zone(const Expression& expression) {
     const duckdb::LogicalType& type = argument->return_type;
     return type.IsNested() || type.InternalType() == duckdb::PhysicalType::VARCHAR;
   };
-  return is_stable_call(expression) &&
-         std::ranges::any_of(get_function_call(expression)->children, may_hold_text);
+  if (!is_stable_call(expression)) return false;
+  const duckdb::BoundFunctionExpression& call = *get_function_call(expression);
+  // The usual functions of a report take a pattern, or a unit as their first argument.
+  const std::string& name = call.function.name;
+  if (name.starts_with("pg_to_char_")) return false;
+  const bool has_unit = name.starts_with("pg_date_trunc_") || name.starts_with("pg_date_part_") ||
+                        name.starts_with("pg_extract_");
+  return std::ranges::any_of(call.children | std::views::drop(has_unit ? 1 : 0), may_hold_text);
 }
 
 /// What the functions of a plan read, apart from their arguments.
