@@ -40,6 +40,8 @@ constexpr std::size_t kCopyStepSize = 128 << 10;
 constexpr std::size_t kMaxInlineBatchSize = 1 << 20;
 /// After statement_timeout, a client that is only slow has this long to receive the error.
 constexpr Duration kTransferGracePeriod = std::chrono::seconds(2);
+/// A client that sends its next request within this time is not waiting in a pool.
+constexpr Duration kMaxBusyClientPause = std::chrono::milliseconds(50);
 /// How often a COPY that waits for input checks for a cancel request.
 constexpr Duration kCopyCancellationInterval = std::chrono::milliseconds(200);
 
@@ -174,7 +176,9 @@ Task<Status> QueryHandler::run() {
     if (!status && status.error().code == ErrorCode::kQueryCanceled && activity_.is_terminated())
       co_return status;
     if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
-    if (!status && status.error().code == ErrorCode::kAdminShutdown)
+    if (!status &&
+        (status.error().code == ErrorCode::kAdminShutdown ||
+         (status.error().code == ErrorCode::kReadOnlyTransaction && record_refused_write())))
       co_return std::unexpected(activity_.make_final_error(std::move(status).error()));
     if (!status) co_await report_error(status.error());
     is_skipping_ = !status;
@@ -184,6 +188,8 @@ Task<Status> QueryHandler::run() {
       const Duration latency = now - request_start_time_;
       record_statement_latency(latency, session_.get_interruption().account->take_costs(now));
       activity_.end_request(latency);
+      previous_request_end_time_ = request_start_time_ + latency;
+      if (closes_after_request_) co_return Status();
       // Without further input, `read_frame` flushes at once.
       if (!socket_.get_input().empty()) socket_.schedule_flush();
     }
@@ -730,6 +736,17 @@ Status QueryHandler::check_not_draining(const PreparedStatement& statement) cons
       "the server is shutting down and did not run the statement; reconnect and retry");
 }
 
+/// psycopg 3.2.3 drops the SQLSTATE of a fatal error, so the first refusal is not fatal where the
+/// connection can end later.
+bool QueryHandler::record_refused_write() {
+  if (!has_reported_primary_ || !may_have_successor_()) return false;
+  // The client's ROLLBACK finds the connection closed.
+  closes_after_request_ = session_.get_transaction_status() != TransactionStatus::kIdle;
+  if (closes_after_request_) return false;
+  return std::exchange(has_refused_write_, true) ||
+         request_start_time_ - previous_request_end_time_ > kMaxBusyClientPause;
+}
+
 void QueryHandler::append_completion(std::string_view tag) {
   retry_backoff_.record_completion(tag);
   count_answered_statement(session_.get_identity().login_id.value_or(UserId()));
@@ -750,6 +767,7 @@ void QueryHandler::append_notices() {
 void QueryHandler::append_ready() {
   for (const ParameterChange& change : session_.take_parameter_changes()) {
     append_parameter_status(output_, change.name, change.value);
+    has_reported_primary_ |= change.name == "in_hot_standby" && change.value == "off";
   }
   append_ready_for_query(output_, std::to_underlying(session_.get_transaction_status()));
   if (!block_statements_.empty() &&

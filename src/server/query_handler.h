@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -23,15 +24,18 @@ namespace fenceline {
 class QueryHandler {
  public:
   /// Once `is_draining` is set, a statement outside a transaction ends the connection, unless it
-  /// `is_allowed_in_shutdown`.
+  /// `is_allowed_in_shutdown`. While `may_have_successor` returns true, so does a refused write in
+  /// a session that has had a primary, because a pool replaces only a closed connection.
   QueryHandler(ClientSocket& socket, Session& session, ConnectionActivity& activity,
-               const Runtime& runtime, const std::atomic<bool>& is_draining)
+               const Runtime& runtime, const std::atomic<bool>& is_draining,
+               const std::function<bool()>& may_have_successor)
       : socket_(socket),
         output_(socket.get_output()),
         session_(session),
         activity_(activity),
         runtime_(runtime),
-        is_draining_(is_draining) {}
+        is_draining_(is_draining),
+        may_have_successor_(may_have_successor) {}
 
   /// Returns when the client leaves, or with the error that ends the connection.
   Task<Status> run();
@@ -91,6 +95,8 @@ class QueryHandler {
   Task<Status> flush_output(Deadline deadline);
   /// Errors: kAdminShutdown, which ends the connection.
   Status check_not_draining(const PreparedStatement& statement) const;
+  /// Follows kReadOnlyTransaction. Returns whether that error is fatal.
+  bool record_refused_write();
   /// When a statement that waits for the client ends the connection, and so releases its locks.
   Deadline get_transfer_deadline() const;
   void append_completion(std::string_view tag);
@@ -104,6 +110,12 @@ class QueryHandler {
   ConnectionActivity& activity_;
   const Runtime& runtime_;
   const std::atomic<bool>& is_draining_;
+  const std::function<bool()>& may_have_successor_;
+  /// Whether the client was ever told that this server is the primary.
+  bool has_reported_primary_ = false;
+  bool has_refused_write_ = false;
+  bool closes_after_request_ = false;
+  TimePoint previous_request_end_time_;
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
   /// Whether the last message has bound the unnamed portal, whose Execute would fail without a
