@@ -36,8 +36,19 @@ harmless anyway. It names the incarnation, because after a restore its owners ma
 deployment, and absent owners keep their ranges for the grace period.
 
 A standby starts from the plan that it was sent, which is newer than the saved one and needs no store.
-A new primary publishes no empty plan and plans nothing until it has measured every table. Otherwise
-the replicas would evict the tables that it had not read yet.
+A new primary plans nothing until it has tried to measure every table, however long that takes. Otherwise
+the replicas would evict the tables that it had not read yet. Release 4 stopped waiting after 60 s, and then
+planned no table at all ([A116](bugs/bug-A116-takeover-empties-plan.md)).
+
+| For a table whose version cannot be read | Verdict |
+|---|---|
+| Plan nothing until it can | One corrupt object would stop every drain, and the replacement of every lost replica |
+| Keep its entry, and plan the others in the whole pool | The others grow into its space, and the replicas evict by priority |
+| **Keep its entry, and reserve the space that its owners report** | Built. Only an owner that has left is replaced |
+
+Priorities are relative to the mean of the measured tables. So the first plan still waits for up to 60 s if more than 1/16 of
+the planned tables are unreadable, and the popularity is seeded from the plan again when one becomes readable.
+A standby that has received a plan measures the tables as the primary does, so a takeover reads only those of the last half second.
 
 With 9,000 tables, 110,000 partitions and three replicas, on a busy machine (one run): a plan took 37 ms
 and its object 104 KB, and the idle thread used under 10 ms of CPU time in 3 s. After a restart of

@@ -3,6 +3,7 @@
 #include "block_storage/partition_index.h"
 #include "catalog/index_coverage.h"
 #include "common/concurrency.h"
+#include "common/metrics.h"
 #include "residency/resident_partitions.h"
 
 namespace fenceline {
@@ -44,9 +45,12 @@ std::vector<PartitionSize> measure_partitions(const PartitionMap& partitions) {
 }
 
 Task<> LayoutTracker::update_layouts() {
+  static auto& measured_gauge = get_gauge(
+      "fenceline_plan_measured_tables", "Tables whose sizes this candidate has read for the plan");
   std::shared_ptr<const CatalogSnapshot> snapshot = catalog_.get_snapshot();
   const Lsn lsn = snapshot->get_lsn();
-  if (lsn == measured_lsn_ && is_complete_) co_return;
+  if (lsn == measured_lsn_ && is_current()) co_return;
+  const std::uint64_t generation = required_generation_;
   auto layouts = std::make_shared<TableLayouts>(*layouts_);
   const auto is_dropped = [&](const auto& entry) { return !snapshot->find_table(entry.first); };
   absl::erase_if(measured_versions_, is_dropped);
@@ -59,23 +63,33 @@ Task<> LayoutTracker::update_layouts() {
   }
   snapshot = nullptr;
 
-  bool has_failures = false;
+  std::set<TableId> failed_tables;
   const auto update_table = [&](std::size_t index) {
     const auto& [id, version] = changed_tables[index];
-    return update_layout(id, version, *layouts, has_failures);
+    return update_layout(id, version, *layouts, failed_tables);
   };
   std::ignore = co_await run_concurrently(changed_tables.size(), kMaxConcurrentReads, update_table);
+  measured_lsn_ = failed_tables.empty() ? std::optional(lsn) : std::nullopt;
+  if (std::exchange(finished_generation_, generation) != generation) {
+    // The previous primary may have planned these tables from much later versions.
+    for (const TableId id : failed_tables) {
+      measured_versions_.erase(id);
+      layouts->erase(id);
+    }
+  }
+  std::erase_if(failed_tables, [&](TableId id) { return measured_versions_.contains(id); });
+  unreadable_tables_ = std::move(failed_tables);
   if (*layouts != *layouts_) layouts_ = std::move(layouts);
-  if (has_failures) co_return;
-  measured_lsn_ = lsn;
-  is_complete_ = true;
+  measured_gauge.Set(static_cast<double>(measured_versions_.size()));
 }
 
 Task<Status> LayoutTracker::update_layout(TableId id, ObjectReference version,
-                                          TableLayouts& layouts, bool& has_failures) {
+                                          TableLayouts& layouts, std::set<TableId>& failed_tables) {
   const auto table = co_await load_resident_version(cache_, version);
-  has_failures |= !table;
-  if (!table) co_return Status();
+  if (!table) {
+    failed_tables.insert(id);
+    co_return Status();
+  }
   measured_versions_[id] = version.id;
   layouts.erase(id);
   if (!(*table)->definition->primary_key.empty()) layouts.emplace(id, measure_table(**table));

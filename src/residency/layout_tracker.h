@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "catalog/catalog.h"
 #include "residency/table_layout.h"
@@ -17,28 +18,34 @@ class LayoutTracker {
   LayoutTracker(const Catalog& catalog, ObjectCache& cache) : catalog_(catalog), cache_(cache) {}
 
   /// Measures the tables that have changed, and reads those versions that are not in memory, with
-  /// spare store quota. A table that cannot be read keeps its layout until a later call.
+  /// spare store quota. A table that cannot be read keeps its layout until a later call, unless
+  /// that layout predates `require_update`.
   Task<> update_layouts();
 
   /// The pointer changes only if the layouts do.
   const std::shared_ptr<const TableLayouts>& get_layouts() const { return layouts_; }
-  /// Whether `update_layouts` has ever succeeded for every table since `require_update`.
-  bool is_complete() const { return is_complete_; }
-  void require_update() { is_complete_ = false; }
+  /// The tables that exist, but have no layout because their versions could not be read.
+  const std::set<TableId>& get_unreadable_tables() const { return unreadable_tables_; }
+  /// Whether a call of `update_layouts` has started and ended since `require_update`. Until then, a
+  /// table can be absent from both results above.
+  bool is_current() const { return finished_generation_ == required_generation_; }
+  void require_update() { ++required_generation_; }
 
  private:
-  /// Reports a failure only through `has_failures`, so that the other tables are still measured.
+  /// Reports a failure only through `failed_tables`, so that the other tables are still measured.
   Task<Status> update_layout(TableId id, ObjectReference version, TableLayouts& layouts,
-                             bool& has_failures);
+                             std::set<TableId>& failed_tables);
 
   const Catalog& catalog_;
   ObjectCache& cache_;
   std::shared_ptr<const TableLayouts> layouts_ = std::make_shared<TableLayouts>();
   /// Also of the tables without a primary key, which have no layout.
   absl::flat_hash_map<TableId, ObjectId> measured_versions_;
-  /// The last position at which every table was measured.
-  Lsn measured_lsn_;
-  bool is_complete_ = false;
+  std::set<TableId> unreadable_tables_;
+  /// The position of the last update, if it measured every table.
+  std::optional<Lsn> measured_lsn_;
+  std::uint64_t required_generation_ = 1;
+  std::uint64_t finished_generation_ = 0;
 };
 
 }  // namespace fenceline

@@ -18,7 +18,9 @@ using namespace std::chrono_literals;
 constexpr Duration kTickInterval = 500ms;
 /// The first plan waits this long, so that it covers the replicas that connect together.
 constexpr Duration kFirstPlanDelay = 1s;
-/// It waits this long for tables that cannot be read, because they lose their owners.
+/// If more than one planned table and more than this share of them cannot be read, as in an outage
+/// of the store, the first plan waits for `kLayoutTimeout`: the rest would be ranked by itself.
+constexpr double kMaxUnreadableShare = 1.0 / 16;
 constexpr Duration kLayoutTimeout = 60s;
 /// Within this time after a takeover, every running replica has reported to the new primary, and
 /// has received its list of members.
@@ -137,16 +139,40 @@ Task<> PlanController::start_term() {
   if (!plan->tables.empty()) install_plan(std::move(plan));
 }
 
+std::optional<UnreadableTables> PlanController::find_unreadable_tables(
+    const MemberStates& members) const {
+  if (!layout_tracker_.is_current()) return std::nullopt;
+  UnreadableTables tables;
+  for (const TableId id : layout_tracker_.get_unreadable_tables()) {
+    if (!term_->plan->tables.contains(id)) continue;
+    double& bytes = tables[id];
+    for (const auto& state : members | std::views::values) {
+      if (const auto progress = state->tables.find(id); progress != state->tables.end())
+        bytes += static_cast<double>(progress->second->expected_size);
+    }
+  }
+  const double max_count = kMaxUnreadableShare * static_cast<double>(term_->plan->tables.size());
+  if (static_cast<double>(tables.size()) > std::max(max_count, 1.0) &&
+      Clock::now() < term_->start_time + kLayoutTimeout)
+    return std::nullopt;
+  return tables;
+}
+
 void PlanController::update_plan(const MemberStates& members) {
   static auto& duration_gauge =
       get_gauge("fenceline_plan_duration_seconds", "Time that the last residency plan took");
   Term& term = *term_;
   const TimePoint now = Clock::now();
-  if (now < term.start_time + (layout_tracker_.is_complete() ? kFirstPlanDelay : kLayoutTimeout))
-    return;
+  const std::optional<UnreadableTables> unreadable_tables = find_unreadable_tables(members);
+  if (!unreadable_tables || now < term.start_time + kFirstPlanDelay) return;
   const std::shared_ptr<const TableLayouts>& layouts = layout_tracker_.get_layouts();
-  if (!std::exchange(term.is_popularity_seeded, true))
+  // A table that has become readable has no read counts, and would lose its copies.
+  if (!term.unseeded_tables || std::ranges::any_of(*term.unseeded_tables, [&](TableId id) {
+        return layouts->contains(id);
+      })) {
     term.popularity.seed_from_plan(*layouts, *term.plan);
+    term.unseeded_tables = *unreadable_tables | std::views::keys | std::ranges::to<std::vector>();
+  }
   const std::vector<PartitionReadCount> counts = publisher_.take_read_counts();
   term.popularity.record_reads(*layouts, counts, now);
   term.has_new_reads |= !counts.empty();
@@ -165,7 +191,8 @@ void PlanController::update_plan(const MemberStates& members) {
     if (auto plan = extract_target_plan(*term.plan, &members))
       term.planner.restore_plan(std::move(plan));
   }
-  PlanningResult result = term.planner.make_plan(*layouts, term.popularity, owners, now);
+  PlanningResult result =
+      term.planner.make_plan(*layouts, term.popularity, owners, now, *unreadable_tables);
   term.target_plan = std::move(result.plan);
   term.key_sample_requests = std::move(result.key_sample_requests);
   term.column_size_requests = std::move(result.column_size_requests);
@@ -216,7 +243,9 @@ void PlanController::publish_state(MemberStates members, TimePoint listing_time)
 
 Task<> PlanController::run_table_reads() {
   for (;; co_await sleep_for(kTickInterval)) {
-    if (term_) co_await layout_tracker_.update_layouts();
+    const bool is_standby_of_pool =
+        !services_.is_primary() && !services_.cache.get_pool().get_plan()->tables.empty();
+    if (term_ || is_standby_of_pool) co_await layout_tracker_.update_layouts();
     if (term_ && term_->target_plan) co_await remove_erased_split_keys();
     if (!term_ && services_.is_primary()) {
       const std::uint64_t purge_count = services_.catalog.get_history()->index->purge_count();

@@ -25,7 +25,8 @@ struct PlanControllerServices {
 
 /// While this candidate is the primary, runs the residency planner on the followers' reports and
 /// the catalog, publishes its plans, and saves them. Without a replica it makes store requests only
-/// after a purge. See journal/plan-control.md. Thread-safe.
+/// after a purge. A standby measures the tables in advance, so that it can plan soon after a
+/// takeover. See journal/plan-control.md. Thread-safe.
 class PlanController {
  public:
   /// Runs on `executor`, which has one thread of low priority and also runs the channels of
@@ -60,7 +61,8 @@ class PlanController {
     ResidencyPlanner planner;
     PopularityModel popularity;
     RequestRateTracker request_rates;
-    bool is_popularity_seeded = false;
+    /// The tables that the last seed of `popularity` lacks. Nothing before the first seed.
+    std::optional<std::vector<TableId>> unseeded_tables;
     std::vector<KeySampleRequest> key_sample_requests;
     std::vector<TableId> column_size_requests;
     /// The purges of history so far, and the tables whose split keys were not checked since.
@@ -81,6 +83,8 @@ class PlanController {
   Task<> run_saves();
 
   Task<> start_term();
+  /// Returns nothing while too little is measured for a plan.
+  std::optional<UnreadableTables> find_unreadable_tables(const MemberStates& members) const;
   void update_plan(const MemberStates& members);
   void update_handovers(const MemberStates& members);
   void install_plan(std::shared_ptr<const ResidencyPlan> plan);

@@ -111,6 +111,9 @@ struct TableDraft {
   std::array<OwnerLoad, kMaxCopyCount> loads;
   ColumnMask narrow_columns = 0;
   std::vector<ColumnSize> column_sizes;
+  /// Set if the table has no layout. It then has no `partitions`, and keeps this plan and its
+  /// `loads`. Only an owner that is no longer a member is replaced.
+  std::shared_ptr<const TablePlan> retained_plan;
 };
 
 struct PlanDraft {

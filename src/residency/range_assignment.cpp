@@ -45,6 +45,8 @@ struct Slot {
   RelativeLoad load;
   /// What a move counts against the limit.
   double limited_bytes = 0;
+  /// Whether balancing may replace the present owner.
+  bool is_movable = true;
   std::size_t member_index = kNoMember;
   /// The slot of the range's other owner, if it has two.
   const Slot* sibling = nullptr;
@@ -125,7 +127,8 @@ class Assignment {
                             copy,
                             {load.bytes * share / total_bytes * member_count,
                              load.read_share * share * member_count},
-                            copy == 0 && !table.is_split ? load.bytes * share : 0});
+                            copy == 0 && !table.is_split ? load.bytes * share : 0,
+                            table.retained_plan == nullptr});
         }
         keep_owners(range, std::span(slots_).last(owner_count_));
       }
@@ -170,7 +173,7 @@ class Assignment {
   bool move_slots(std::span<Slot* const> order, double min_source_utilization) {
     bool has_moved = false;
     for (Slot* slot : order) {
-      if (slot->load.get_weighted_sum() == 0) continue;
+      if (slot->load.get_weighted_sum() == 0 || !(slot->is_movable || slot->is_new)) continue;
       const std::size_t source = slot->member_index;
       if (members_[source].is_absent) continue;
       const bool is_limited = !slot->is_new && slot->limited_bytes > 0 &&

@@ -100,6 +100,11 @@ std::vector<ResidencyTarget> make_targets(const TableDraft& table) {
   return targets;
 }
 
+/// Omits the ranges.
+TablePlan make_table_plan(const TableDraft& table) {
+  return {{}, make_targets(table), table.narrow_columns, table.column_sizes};
+}
+
 }  // namespace
 
 void ResidencyPlanner::restore_plan(std::shared_ptr<const ResidencyPlan> plan) {
@@ -136,6 +141,28 @@ std::shared_ptr<const TablePlan> remove_ranges(TablePlan table,
   return std::make_shared<const TablePlan>(std::move(table));
 }
 
+std::vector<OwnedRange> ResidencyPlanner::list_remaining_ranges(TableId id) const {
+  std::vector<OwnedRange> ranges = plan_->get_table_plan(id)->ranges;
+  if (const auto keys = removed_split_keys_.find(id); keys != removed_split_keys_.end()) {
+    std::erase_if(ranges, [&](const OwnedRange& range) {
+      return std::ranges::contains(keys->second, range.lower_key);
+    });
+  }
+  return ranges;
+}
+
+void ResidencyPlanner::add_unreadable_tables(const UnreadableTables& tables,
+                                             PlanDraft& draft) const {
+  for (const auto& [id, bytes] : tables) {
+    TableDraft table{.id = id, .ranges = list_remaining_ranges(id)};
+    table.range_shares = compute_range_shares(table.ranges, nullptr);
+    table.retained_plan = plan_->get_table_plan(id);
+    // The division among the copies is unknown. A second owner without a load would be replaced.
+    table.loads.fill({std::max(bytes, 1.0) / kMaxCopyCount});
+    draft.tables.push_back(std::move(table));
+  }
+}
+
 PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
                                        const PopularityModel& popularity) const {
   const std::vector<float> read_shares = popularity.estimate_read_shares(tables);
@@ -147,12 +174,7 @@ PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
   draft.partitions.reserve(read_shares.size());
   for (const auto& [id, layout] : tables) {
     const std::shared_ptr<const TablePlan> plan = plan_->get_table_plan(id);
-    TableDraft table{.id = id, .layout = layout.get(), .ranges = plan->ranges};
-    if (const auto keys = removed_split_keys_.find(id); keys != removed_split_keys_.end()) {
-      std::erase_if(table.ranges, [&](const OwnedRange& range) {
-        return std::ranges::contains(keys->second, range.lower_key);
-      });
-    }
+    TableDraft table{.id = id, .layout = layout.get(), .ranges = list_remaining_ranges(id)};
     if (const auto measured = measured_columns_.find(id); measured != measured_columns_.end()) {
       table.column_sizes = measured->second.sizes;
       table.narrow_columns = select_narrow_columns(popularity.estimate_column_shares(id),
@@ -202,7 +224,7 @@ PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
 std::vector<TableId> ResidencyPlanner::list_unmeasured_tables(const TableLayouts& tables,
                                                               double capacity_bytes) {
   std::erase_if(measured_columns_,
-                [&](const auto& entry) { return !tables.contains(entry.first); });
+                [&](const auto& entry) { return !plan_->tables.contains(entry.first); });
   std::vector<TableId> ids;
   if (sum_table_bytes(tables) < kMinMeasuredPoolShare * capacity_bytes || capacity_bytes == 0)
     return ids;
@@ -226,7 +248,8 @@ std::vector<TableId> ResidencyPlanner::list_unmeasured_tables(const TableLayouts
 
 PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
                                            const PopularityModel& popularity,
-                                           std::span<const PlannerMember> members, TimePoint now) {
+                                           std::span<const PlannerMember> members, TimePoint now,
+                                           const UnreadableTables& unreadable_tables) {
   // An erased key must leave the plan also while no replica can take part in a new one.
   const auto keep_owners = [this] {
     for (const auto& [id, keys] : std::exchange(removed_split_keys_, {})) {
@@ -247,6 +270,7 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
   }
   std::erase_if(sampled_keys_, [&](const auto& entry) { return !tables.contains(entry.first); });
   PlanDraft draft = make_draft(tables, popularity);
+  add_unreadable_tables(unreadable_tables, draft);
   removed_split_keys_.clear();
   TargetSelection selection(draft, owners, options_);
   if (now >= next_forecast_time_) {
@@ -255,7 +279,9 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
   }
   selection.select_for_pool();
   std::vector<KeySampleRequest> requests;
-  for (TableDraft& table : draft.tables) update_ranges(table, owners, requests);
+  for (TableDraft& table : draft.tables) {
+    if (!table.retained_plan) update_ranges(table, owners, requests);
+  }
   using Seconds = std::chrono::duration<double>;
   const double move_rate = options_.moved_bytes_per_second;
   move_end_time_ = std::max(move_end_time_, now);
@@ -318,8 +344,8 @@ void ResidencyPlanner::publish_draft(PlanDraft& draft) {
   plan->tables.reserve(draft.tables.size());
   bool has_changed = draft.tables.size() != plan_->tables.size();
   for (TableDraft& table : draft.tables) {
-    TablePlan updated{std::move(table.ranges), make_targets(table), table.narrow_columns,
-                      std::move(table.column_sizes)};
+    TablePlan updated = table.retained_plan ? *table.retained_plan : make_table_plan(table);
+    updated.ranges = std::move(table.ranges);
     FENCELINE_ASSERT(updated.is_valid());
     std::shared_ptr<const TablePlan> table_plan = plan_->get_table_plan(table.id);
     if (*table_plan != updated) {

@@ -53,8 +53,10 @@ class ResidencyPlanner {
 
   /// `members` are the replicas that are connected now. Without any that is not draining, the plan
   /// stays unchanged until the grace period of the others ends, and then uses the draining ones.
+  /// Each of `unreadable_tables` keeps its ranges, its targets and its space.
   PlanningResult make_plan(const TableLayouts& tables, const PopularityModel& popularity,
-                           std::span<const PlannerMember> members, TimePoint now);
+                           std::span<const PlannerMember> members, TimePoint now,
+                           const UnreadableTables& unreadable_tables = {});
   /// As of a recent plan: with a million partitions, it is renewed once a minute.
   const CapacityForecast& get_forecast() const { return forecast_; }
 
@@ -85,6 +87,9 @@ class ResidencyPlanner {
 
   /// Returns a draft with the ranges of `plan_`, priorities, and no copies.
   PlanDraft make_draft(const TableLayouts& tables, const PopularityModel& popularity) const;
+  /// Returns the table's ranges in `plan_`, without those of `remove_split_keys`.
+  std::vector<OwnedRange> list_remaining_ranges(TableId id) const;
+  void add_unreadable_tables(const UnreadableTables& tables, PlanDraft& draft) const;
   std::vector<TableId> list_unmeasured_tables(const TableLayouts& tables, double capacity_bytes);
   /// Returns `connected` and the members in their grace period, except those that drain, sorted by
   /// ID.

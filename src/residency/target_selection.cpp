@@ -50,6 +50,7 @@ TargetSelection::TargetSelection(PlanDraft& draft, std::span<const PlannerMember
   std::vector<std::uint64_t> sort_keys;
   sort_keys.reserve(draft.partitions.size());
   for (std::uint64_t index = 0; const TableDraft& table : draft.tables) {
+    if (table.retained_plan) retained_bytes_ += table.loads[0].bytes + table.loads[1].bytes;
     std::uint64_t age = table.partitions.size();
     for (const PartitionDraft& partition : table.partitions) {
       const std::uint64_t key = std::min<std::uint64_t>(--age, 0xffffff) << 32 | index++ << 1;
@@ -99,7 +100,6 @@ void TargetSelection::select_for_pool() {
 
 void TargetSelection::select_for_owners() {
   owner_shares_.assign(draft_.tables.size(), {});
-  member_bytes_.assign(members_.size(), 0);
   for (auto&& [table, copies] : std::views::zip(draft_.tables, owner_shares_)) {
     for (const auto& [range, share] : std::views::zip(table.ranges, table.range_shares)) {
       for (auto&& [owner, shares] : std::views::zip(range.owners, copies)) {
@@ -110,11 +110,22 @@ void TargetSelection::select_for_owners() {
       }
     }
   }
+  reserve_retained_tables();
   select_copies();
 }
 
+void TargetSelection::reserve_retained_tables() {
+  member_bytes_.assign(members_.size(), 0);
+  for (const auto& [table, copies] : std::views::zip(draft_.tables, owner_shares_)) {
+    if (!table.retained_plan) continue;
+    for (const auto& [load, owners] : std::views::zip(table.loads, copies)) {
+      for (const auto& [index, share] : owners) member_bytes_[index] += share * load.bytes;
+    }
+  }
+}
+
 void TargetSelection::select_copies() {
-  planned_bytes_ = 0;
+  planned_bytes_ = retained_bytes_;
   double metadata_bytes = 0;
   for (PartitionDraft& partition : draft_.partitions) {
     partition.copy_count = partition.narrow_copy_count = partition.metadata_copy_count = 0;
@@ -122,7 +133,7 @@ void TargetSelection::select_copies() {
   }
   const double limit = options_.resident_share;
   const auto sum_single_bytes = [&](ColumnGroups groups) {
-    return metadata_bytes + sum_groups(groups, &ColumnGroup::get_block_bytes);
+    return retained_bytes_ + metadata_bytes + sum_groups(groups, &ColumnGroup::get_block_bytes);
   };
   const double single_limit = had_copies(popular_, 1) ? limit : limit - kHysteresisShare;
   ColumnGroups leading = popular_;
@@ -178,7 +189,7 @@ void TargetSelection::add_second_copies() {
 }
 
 int TargetSelection::find_marginal_priority() const {
-  double bytes = 0;
+  double bytes = retained_bytes_;
   int marginal_priority = 0;
   for (const ColumnGroup& group : order_) {
     marginal_priority = group.get_priority();
@@ -257,6 +268,7 @@ void TargetSelection::compute_loads() {
   const double demand_bytes_per_read =
       demand_read_share == 0 ? 0 : std::max(demand_bytes, 0.0) / demand_read_share;
   for (TableDraft& table : draft_.tables) {
+    if (table.retained_plan) continue;
     table.loads = {};
     for (const PartitionDraft& partition : table.partitions) {
       const auto add_load = [&](std::size_t copy_count, OwnerLoad load) {

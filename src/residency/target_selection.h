@@ -61,6 +61,8 @@ class TargetSelection {
   };
 
   void select_copies();
+  /// Starts `member_bytes_` with the tables that have a `retained_plan`.
+  void reserve_retained_tables();
   /// Returns the priority at which single copies would fill the pool.
   int find_marginal_priority() const;
   /// `single_bytes` are those of all metadata and of one copy of `groups`.
@@ -83,6 +85,8 @@ class TargetSelection {
   /// By descending priority, then by ascending age. `popular_` is a prefix.
   std::vector<ColumnGroup> order_;
   ColumnGroups popular_;
+  /// Of the tables with a `retained_plan`. `planned_bytes_` includes it.
+  double retained_bytes_ = 0;
   double planned_bytes_ = 0;
   /// Indexed by table and copy. Empty while only the pool's capacity is a limit.
   std::vector<std::array<std::vector<MemberShare>, kMaxCopyCount>> owner_shares_;

@@ -17,6 +17,7 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.emulator
 
 PLAN_KEY = "database/residency-plan"
+MEASURED_TABLES = "fenceline_plan_measured_tables"
 # Without read counts, the planner prefers the newest months.
 OLD_MONTH = 2
 
@@ -64,6 +65,58 @@ def test_popularity_survives_a_takeover_without_the_saved_plan(planned_cluster):
     assert cluster.wait_for_primary() == "candidate-2"
     assert wait_for_own_plan(cluster, "candidate-2") == {OLD_MONTH}
     check_lookups(cluster, range(MONTH_COUNT))
+
+
+def create_planned_lines(cluster):
+    """Returns the keys of the table's versions."""
+
+    def list_version_keys():
+        s3 = create_s3_client(cluster.store_status["endpoint"])
+        objects = s3.list_objects_v2(Bucket=BUCKET)["Contents"]
+        return {entry["Key"] for entry in objects if entry["Key"].endswith(".table")}
+
+    other_keys = list_version_keys()
+    create_lines(cluster)
+    make_popular(cluster, OLD_MONTH)
+    return list_version_keys() - other_keys
+
+
+def test_new_primary_keeps_the_plan_of_a_table_that_it_cannot_read(start_cluster):
+    cluster = start_cluster(*POOL_OPTIONS, replicas=2)
+    version_keys = create_planned_lines(cluster)
+    faults = [
+        cluster.store.add_fault("corrupt_body", method="GET", key=key, access_key="candidate-1")
+        for key in version_keys
+    ]
+    cluster.send_signal("candidate-1")
+    cluster.start_node("candidate-1")
+    cluster.wait_for_primary()
+    wait_until(lambda: get_metric(cluster, "candidate-1", "fenceline_plan_duration_seconds"))
+    measured_count = get_metric(cluster, "candidate-1", MEASURED_TABLES)
+    for fault in faults:
+        cluster.store.remove_fault(fault)
+    wait_until(lambda: get_metric(cluster, "candidate-1", MEASURED_TABLES) == measured_count + 1)
+    assert wait_for_own_plan(cluster, "candidate-1") == {OLD_MONTH}
+    make_popular(cluster, OLD_MONTH + 1)
+
+
+def test_standby_plans_after_a_takeover_without_reading_a_table_version(start_cluster):
+    cluster = start_cluster(*POOL_OPTIONS, replicas=2, standbys=1)
+    version_keys = create_planned_lines(cluster)
+    # The restart removes the versions that the log stream has put into the standby's memory.
+    cluster.stop()
+    cluster.start()
+    primary = cluster.wait_for_primary()
+    (standby,) = {"candidate-1", "candidate-2"} - {primary}
+    wait_for_own_plan(cluster, primary)
+    table_count = get_metric(cluster, primary, MEASURED_TABLES)
+    wait_until(lambda: get_metric(cluster, standby, MEASURED_TABLES) == table_count)
+    for key in version_keys:
+        cluster.store.add_fault("corrupt_body", method="GET", key=key, access_key=standby)
+    cluster.send_signal(primary)
+    assert cluster.wait_for_primary() == standby
+    assert wait_for_own_plan(cluster, standby) == {OLD_MONTH}
+    assert get_metric(cluster, standby, MEASURED_TABLES) == table_count
 
 
 def test_popularity_survives_a_restart_of_everything(planned_cluster):

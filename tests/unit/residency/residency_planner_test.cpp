@@ -44,7 +44,7 @@ class ResidencyPlannerTest : public testing::Test {
 
   /// Answers the requests for key samples.
   void update_plan() {
-    PlanningResult result = planner_.make_plan(tables_, model_, members_, now_);
+    PlanningResult result = planner_.make_plan(tables_, model_, members_, now_, unreadable_tables_);
     for (const KeySampleRequest& request : result.key_sample_requests) {
       const std::size_t count = request.sample_count / request.partitions.size();
       std::vector<KeySample> samples;
@@ -53,8 +53,17 @@ class ResidencyPlannerTest : public testing::Test {
       planner_.set_key_samples(request.table, std::move(samples));
     }
     if (!result.key_sample_requests.empty())
-      result = planner_.make_plan(tables_, model_, members_, now_);
+      result = planner_.make_plan(tables_, model_, members_, now_, unreadable_tables_);
     plan_ = result.plan;
+  }
+
+  /// Continues like a new primary, which has only the plan.
+  void take_over() {
+    planner_ = ResidencyPlanner();
+    planner_.restore_plan(plan_);
+    model_ = PopularityModel();
+    model_.seed_from_plan(tables_, *plan_);
+    update_plan();
   }
 
   void run_traffic(int plan_count = 5) {
@@ -146,6 +155,7 @@ class ResidencyPlannerTest : public testing::Test {
   void SetUp() override { set_members(40); }
 
   TableLayouts tables_ = {{kTable, make_monthly_layout(130'000'000)}};
+  UnreadableTables unreadable_tables_;
   std::vector<PlannerMember> members_;
   PopularityModel model_;
   ResidencyPlanner planner_;
@@ -448,6 +458,40 @@ TEST_F(ResidencyPlannerTest, continues_a_restored_plan_before_all_members_and_re
   EXPECT_EQ(get_target(100).copy_count, 2);
   EXPECT_NEAR(sum_planned_bytes() / planned_bytes, 1, 0.02);
   EXPECT_LT(sum_moved_bytes(*previous), 0.02 * planned_bytes);
+}
+
+TEST_F(ResidencyPlannerTest, keeps_the_plan_and_the_space_of_unreadable_tables) {
+  set_many_tables();
+  run_traffic();
+  const auto previous = plan_;
+  const TableLayouts all_tables = tables_;
+  const double planned_bytes = sum_planned_bytes();
+  visit_owners([&](TableId id, const EncodedKey&, MemberId, double bytes) {
+    if (id.value % 2 == 1) unreadable_tables_[id] += bytes;
+  });
+  for (const TableId id : unreadable_tables_ | std::views::keys) tables_.erase(id);
+  take_over();
+  for (const TableId id : unreadable_tables_ | std::views::keys)
+    EXPECT_EQ(plan_->get_table_plan(id), previous->tables.at(id)) << id.value;
+  tables_ = all_tables;
+  EXPECT_NEAR(sum_planned_bytes() / planned_bytes, 1, 0.05);
+  EXPECT_EQ(get_target(11, TableId{2}).copy_count, 2);
+}
+
+TEST_F(ResidencyPlannerTest, replaces_only_the_draining_owner_of_an_unreadable_table) {
+  run_traffic();
+  const TablePlan previous = *plan_->tables.at(kTable);
+  unreadable_tables_[kTable] = sum_planned_bytes();
+  tables_.clear();
+  members_.back().is_draining = true;
+  take_over();
+  EXPECT_EQ(plan_->tables.at(kTable)->targets, previous.targets);
+  ASSERT_EQ(get_ranges().size(), previous.ranges.size());
+  for (const auto& [range, previous_range] : std::views::zip(get_ranges(), previous.ranges)) {
+    EXPECT_EQ(range.owners.size(), 2);
+    for (const MemberId owner : previous_range.owners)
+      EXPECT_EQ(std::ranges::contains(range.owners, owner), owner != members_.back().id);
+  }
 }
 
 TEST_F(ResidencyPlannerTest, omits_dropped_tables_and_accepts_empty_ones) {
