@@ -141,6 +141,20 @@ DiskCache::Segment& DiskCache::add_segment(std::uint64_t number) {
   return *segments_.back();
 }
 
+void DiskCache::discard_unopened_segment() {
+  if (segments_.empty() || segments_.back()->is_open()) return;
+  const std::shared_ptr<Segment> segment = std::move(segments_.back());
+  segments_.pop_back();
+  segment->remove_files();
+  // The IDs in use must stay consecutive, because they wrap around.
+  next_segment_id_ = segment->id;
+  std::error_code ignored;
+  // The directory may have been deleted.
+  std::filesystem::create_directories(directory_, ignored);
+  const std::scoped_lock lock(segment_mutex_);
+  segments_by_id_.erase(segment->id);
+}
+
 std::shared_ptr<const DiskCache::Segment> DiskCache::find_segment(std::uint32_t segment_id) {
   const std::scoped_lock lock(segment_mutex_);
   const auto entry = segments_by_id_.find(segment_id);
@@ -174,8 +188,7 @@ void DiskCache::write(const Extent& extent, std::string_view bytes) {
   const std::scoped_lock lock(write_mutex_);
   const bool is_metadata = get_cache_policy(extent.object.kind).is_metadata;
   if (index_.find_entry(key) || !(is_metadata || is_admitted(key, bytes.size()))) return;
-  if (!append_entry(key, bytes, is_metadata ? DiskLocation::kMaxUseCount : 0)) evict_segment();
-  enforce_limits();
+  add_entry(key, bytes, is_metadata ? DiskLocation::kMaxUseCount : 0);
 }
 
 bool DiskCache::contains_derived(const Extent& source, std::string_view parameter) const {
@@ -216,8 +229,7 @@ void DiskCache::write_derived(const Extent& source, std::string_view parameter,
   }
   if (const std::optional<DiskLocation> location = index_.find_entry(source_key))
     index_.set_entry(source_key, {location->segment_id, location->offset, 0});
-  if (!append_entry(key, entry, 0)) evict_segment();
-  enforce_limits();
+  add_entry(key, entry, 0);
 }
 
 void DiskCache::erase_all_entries() {
@@ -248,6 +260,7 @@ bool DiskCache::is_admitted(std::uint64_t key, std::size_t size) {
 }
 
 bool DiskCache::append_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count) {
+  discard_unopened_segment();
   if (segments_.empty() || !segments_.back()->can_append(bytes.size(), segment_capacity_)) {
     add_segment(next_segment_number_);
   }
@@ -259,6 +272,11 @@ bool DiskCache::append_entry(std::uint64_t key, std::string_view bytes, std::uin
   ++entry_count_;
   index_.set_entry(key, {segment.id, *offset, use_count});
   return true;
+}
+
+void DiskCache::add_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count) {
+  if (!append_entry(key, bytes, use_count) && segments_.back()->may_lack_space()) evict_segment();
+  enforce_limits();
 }
 
 void DiskCache::enforce_limits() {

@@ -33,7 +33,8 @@ class DiskCache {
   std::optional<SharedBytes> read(const Extent& extent, bool may_block = true);
 
   /// Drops an entry that is not admitted, or larger than an eighth of the capacity. If the disk is
-  /// full or fails, drops the entry and evicts a segment, so that later writes find room.
+  /// full or fails, drops the entry and evicts a segment, so that later writes find room. A
+  /// shortage of descriptors evicts nothing.
   void write(const Extent& extent, std::string_view bytes);
 
   /// A derived value is computed from an extent and a `parameter`, and is much smaller. These
@@ -56,10 +57,14 @@ class DiskCache {
 
   void load_segments();
   Segment& add_segment(std::uint64_t number);
+  /// Forgets the newest segment if it could not be opened, so that the next one replaces it.
+  void discard_unopened_segment();
   std::shared_ptr<const Segment> find_segment(std::uint32_t segment_id);
   bool has_unused_space(std::size_t size) const;
   bool is_admitted(std::uint64_t key, std::size_t size);
   bool append_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count);
+  /// Appends the entry or makes room for later ones, and enforces the limits.
+  void add_entry(std::uint64_t key, std::string_view bytes, std::uint8_t use_count);
   void enforce_limits();
   void evict_segment();
 

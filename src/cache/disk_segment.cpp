@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <set>
 
 #include "cache/disk_index.h"
@@ -42,14 +43,26 @@ std::vector<std::uint64_t> DiskSegment::list_numbers(const std::filesystem::path
 DiskSegment::DiskSegment(const std::filesystem::path& directory, std::uint64_t number)
     : data_path_(directory / fmt::format("{}{}", number, kDataExtension)),
       key_path_(directory / fmt::format("{}.keys", number)),
-      data_file_(data_path_),
-      key_file_(key_path_) {}
+      data_file_(open_file(data_path_)),
+      key_file_(open_file(key_path_)) {}
+
+File DiskSegment::open_file(const std::filesystem::path& path) {
+  File file(path);
+  if (file.get_descriptor() < 0 && open_error_ == 0) open_error_ = errno;
+  return file;
+}
+
+bool DiskSegment::may_lack_space() const {
+  return is_open() || open_error_ == ENOSPC || open_error_ == EDQUOT;
+}
 
 std::uint64_t DiskSegment::count_listed_entries() const {
   return std::min(key_file_.get_size() / kRecordSize, kMaxEntryCount);
 }
 
 std::vector<DiskSegment::Entry> DiskSegment::recover_entries() {
+  // The file that is open would be truncated to the size of the other, which reads as empty.
+  if (!is_open()) return {};
   const std::string records = key_file_.read(0, count_listed_entries() * kRecordSize).value_or("");
   const std::uint64_t file_size = data_file_.get_size();
   std::vector<Entry> entries;
@@ -90,7 +103,7 @@ std::optional<std::uint32_t> DiskSegment::append_entry(std::uint64_t key, std::s
   std::string encoded_size;
   append_big_endian(encoded_key, key);
   append_big_endian(encoded_size, static_cast<std::uint32_t>(bytes.size()));
-  if (!data_file_.write(data_size_, encoded_key, bytes) ||
+  if (!is_open() || !data_file_.write(data_size_, encoded_key, bytes) ||
       !key_file_.write(entry_count_ * kRecordSize, encoded_key, encoded_size)) {
     return std::nullopt;
   }

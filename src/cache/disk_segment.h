@@ -24,6 +24,11 @@ class DiskSegment {
   /// Creates the files if they are absent.
   DiskSegment(const std::filesystem::path& directory, std::uint64_t number);
 
+  /// False if either file could not be opened. The segment then has and takes no entries.
+  bool is_open() const { return open_error_ == 0; }
+  /// Whether deleting other files can remove the cause of a failed `append_entry`.
+  bool may_lack_space() const;
+
   /// Returns the complete entries, and truncates the files after them. Call it before appending to
   /// existing files.
   std::vector<Entry> recover_entries();
@@ -45,6 +50,11 @@ class DiskSegment {
   std::uint64_t get_entry_count() const { return entry_count_; }
 
  private:
+  /// Sets `open_error_` on failure.
+  File open_file(const std::filesystem::path& path);
+
+  /// The error number of the first file that could not be opened.
+  int open_error_ = 0;
   std::filesystem::path data_path_;
   std::filesystem::path key_path_;
   File data_file_;

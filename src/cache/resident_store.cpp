@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 
 #include "cache/file_removal.h"
 #include "common/assertion.h"
@@ -53,6 +54,11 @@ bool is_recoverable(const PieceId& id, std::uint64_t file_size) {
   return id.kind == PieceKind::kPlanned && file_size == id.size;
 }
 
+/// Whether `error_number` describes the state of the process or the kernel, and not of the file.
+bool is_resource_shortage(int error_number) {
+  return error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM;
+}
+
 }  // namespace
 
 PieceId make_derived_piece_id(const Extent& source, std::string_view parameter) {
@@ -92,11 +98,15 @@ bool ResidentStore::write_piece(const PieceId& id, std::string_view bytes) {
   // The directory may have been deleted since the last write.
   std::filesystem::create_directories(directory_, ignored);
   // No fsync: a read detects the content that a power loss leaves.
-  if (File(get_path(id)).write(0, header, bytes)) {
+  const std::filesystem::path path = get_path(id);
+  errno = 0;
+  const File file(path);
+  if (file.get_descriptor() >= 0 && file.write(0, header, bytes)) {
     index_piece(id, file_size);
     return true;
   }
-  remove_cache_file(get_path(id));
+  if (is_resource_shortage(errno)) ++shortage_count_;
+  remove_cache_file(path);
   size_ -= compute_allocated_size(file_size);
   return false;
 }
@@ -120,12 +130,12 @@ std::optional<SharedBytes> ResidentStore::read_derived(const PieceId& id, bool m
   if (entry == pieces_.end()) return std::nullopt;
   const StoredPiece piece = entry->second;
   lock.unlock();
-  if (auto content = read_file(piece, {0, piece.size}, may_block)) {
-    const auto checksum = load_big_endian<std::uint64_t>(content->data());
-    SharedBytes bytes =
-        SharedBytes(*std::move(content)).slice(kDerivedHeaderSize, piece.size - kDerivedHeaderSize);
-    if (checksum == compute_derived_checksum(id, bytes.get_view())) return bytes;
-  }
+  std::optional<std::string> content = read_file(piece, {0, piece.size}, may_block);
+  if (!content) return std::nullopt;
+  const auto checksum = load_big_endian<std::uint64_t>(content->data());
+  SharedBytes bytes =
+      SharedBytes(*std::move(content)).slice(kDerivedHeaderSize, piece.size - kDerivedHeaderSize);
+  if (checksum == compute_derived_checksum(id, bytes.get_view())) return bytes;
   if (may_block) record_loss(id);
   return std::nullopt;
 }
@@ -139,9 +149,8 @@ std::optional<SharedBytes> ResidentStore::read_range(const ObjectId& object, Byt
 std::optional<SharedBytes> ResidentStore::read_piece(const StoredPiece& piece, ByteRange range,
                                                      bool may_block) {
   std::optional<std::string> bytes = read_file(piece, range, may_block);
-  if (bytes) return SharedBytes(*std::move(bytes));
-  if (may_block) record_loss(piece);
-  return std::nullopt;
+  if (!bytes) return std::nullopt;
+  return SharedBytes(*std::move(bytes));
 }
 
 std::optional<std::string> ResidentStore::read_file(const StoredPiece& piece, ByteRange range,
@@ -157,8 +166,15 @@ std::optional<std::string> ResidentStore::read_file(const StoredPiece& piece, By
   }
   // Only io_uring reads the descriptors that have O_DIRECT.
   if (!may_block && piece.id.kind == PieceKind::kPacked) return std::nullopt;
-  return File::open_existing(get_path(piece.id), may_block)
-      .read(range.offset, range.length, may_block || mode == PieceReadMode::kMemory);
+  const std::filesystem::path path = get_path(piece.id);
+  // A short read sets no error number.
+  errno = 0;
+  const File file = File::open_existing(path, may_block);
+  std::optional<std::string> bytes;
+  if (file.get_descriptor() >= 0)
+    bytes = file.read(range.offset, range.length, may_block || mode == PieceReadMode::kMemory);
+  if (!bytes && may_block && !is_resource_shortage(errno)) record_loss(piece);
+  return bytes;
 }
 
 std::shared_ptr<const File> ResidentStore::open_piece(const StoredPiece& piece) {
@@ -166,9 +182,11 @@ std::shared_ptr<const File> ResidentStore::open_piece(const StoredPiece& piece) 
 }
 
 void ResidentStore::record_loss(const StoredPiece& piece) {
-  if (std::ranges::contains(list_packed_pieces(piece.id.object), piece.generation,
-                            &StoredPiece::generation))
-    record_loss(piece.id);
+  std::unique_lock lock(mutex_);
+  const auto entry = pieces_.find(piece.id);
+  if (entry == pieces_.end() || entry->second.generation != piece.generation) return;
+  lock.unlock();
+  record_loss(piece.id);
 }
 
 absl::InlinedVector<StoredPiece, 2> ResidentStore::list_packed_pieces(
@@ -237,10 +255,7 @@ std::optional<std::string> ResidentStore::read_parts(const std::vector<Part>& pa
   for (const auto& [piece, range] : parts) {
     std::optional<std::string> bytes =
         read_file(piece, {range.offset - piece.id.offset, range.length}, may_block);
-    if (!bytes) {
-      if (may_block) record_loss(piece.id);
-      return std::nullopt;
-    }
+    if (!bytes) return std::nullopt;
     if (result) {
       *result += *bytes;
     } else {

@@ -19,7 +19,8 @@ PieceId make_derived_piece_id(const Extent& source, std::string_view parameter);
 
 /// Holds pieces on disk, one file for each, until their writer erases them. Planned and derived
 /// pieces survive a restart. A piece whose file is missing or fails verification is erased and
-/// reported as lost, so a corrupt, stale or foreign directory causes only misses.
+/// reported as lost, so a corrupt, stale or foreign directory causes only misses. While the process
+/// lacks descriptors or memory, reads miss and erase nothing.
 /// See journal/resident-store.md. Thread-safe; calls block unless they say otherwise.
 class ResidentStore {
  public:
@@ -58,6 +59,8 @@ class ResidentStore {
   /// The allocated size of all pieces, and of the staged ones among them.
   std::uint64_t get_size() const { return size_; }
   std::uint64_t get_staged_size() const { return staged_size_; }
+  /// The writes that have failed for lack of descriptors or memory, and not of disk space.
+  std::uint64_t get_shortage_count() const { return shortage_count_; }
 
  private:
   /// The part `range` of an object, which `piece` holds.
@@ -70,6 +73,7 @@ class ResidentStore {
   /// Returns no parts unless they cover all of `range`.
   std::vector<Part> find_parts(const ObjectId& object, ByteRange range) const;
   std::optional<std::string> read_parts(const std::vector<Part>& parts, bool may_block);
+  /// If `may_block`, records the loss of a file that is missing, truncated or unreadable.
   std::optional<std::string> read_file(const StoredPiece& piece, ByteRange range, bool may_block);
   bool reserve_space(std::uint64_t allocated_size);
   void index_piece(const PieceId& id, std::uint64_t file_size);
@@ -83,6 +87,7 @@ class ResidentStore {
   /// Includes the writes in progress.
   std::atomic<std::uint64_t> size_ = 0;
   std::atomic<std::uint64_t> staged_size_ = 0;
+  std::atomic<std::uint64_t> shortage_count_ = 0;
 
   mutable std::mutex mutex_;
   /// The pieces of one object are adjacent.

@@ -207,12 +207,17 @@ Task<> Filler::update_table(TableId id) {
   wakeup_->set();
 }
 
-/// If the section is lost, it is loaded and listed again.
+/// If the section is lost, it is loaded and listed again. If it is intact but cannot be read, as in
+/// a shortage of descriptors, the listing is repeated.
 Task<> Filler::list_blocks(FillInventory::Listing listing) {
   std::vector<BlockPiece> pieces;
   if (const auto metadata = co_await fetcher_.read_stored_metadata(listing.source)) {
     pieces = list_block_pieces(listing.source, metadata->get_view());
     if (!inventory_.complete_listing(listing, summarize_pieces(pieces))) pieces.clear();
+  } else if (const PieceId section = listing.source.find_metadata_piece().value_or(PieceId());
+             disk_.get_resident_store().contains(section)) {
+    co_await sleep_for(kTickInterval);
+    inventory_.handle_piece_change(section);
   }
   // Only the source from which a piece is loaded again can complete it.
   std::erase_if(pieces, [&](const BlockPiece& piece) {
@@ -246,10 +251,13 @@ Task<> Filler::run_transfer(FillTransfer transfer, FillSource source) {
     next_warning_time_ = make_deadline(kWarningInterval);
     spdlog::warn("cannot fill the cache: {}", bytes.error().message);
   }
+  const std::uint64_t shortage_count = disk_.get_resident_store().get_shortage_count();
   bool is_written = false;
   if (bytes) is_written = co_await disk_.write_piece(piece, *bytes);
   // Staged objects can take the space during the transfer, which is no reason to pause the fill.
-  if (bytes && !is_written && scheduler_.get_used_size() <= compute_limits().capacity) {
+  // Nor is a shortage of descriptors, after which the disk would count as full.
+  if (bytes && !is_written && shortage_count == disk_.get_resident_store().get_shortage_count() &&
+      scheduler_.get_used_size() <= compute_limits().capacity) {
     scheduler_.fail_write(piece);
   } else if (is_written && disk_.get_resident_store().contains(piece)) {
     scheduler_.complete_transfer(piece, compute_allocated_size(bytes->size()));

@@ -8,6 +8,7 @@
 
 #include "cache/disk_cache.h"
 #include "common/file.h"
+#include "support/descriptor_shortage.h"
 #include "support/temporary_directory.h"
 #include "test_objects.h"
 
@@ -183,6 +184,27 @@ TEST_F(DiskFaultTest, survives_files_of_another_database) {
     restore_files(copy_directory_);
   });
   EXPECT_GT(rejected_entry_count_, 0U);
+}
+
+TEST_F(DiskFaultTest, keeps_its_entries_during_and_after_a_shortage_of_descriptors) {
+  cache_.emplace(directory_, 4 * kCapacity, DiskAdmission::kFirstMiss);
+  const auto count_hits = [&](std::span<const StoredObject> objects) {
+    std::size_t hit_count = 0;
+    for (const StoredObject& object : objects) hit_count += read_object(object);
+    return hit_count;
+  };
+  const std::span<const StoredObject> first_objects = std::span(objects_).first(kObjectCount / 2);
+  count_hits(first_objects);
+  ASSERT_EQ(count_hits(first_objects), first_objects.size());
+  {
+    const DescriptorShortage shortage;
+    count_hits(std::span(objects_).last(kObjectCount / 2));
+  }
+  EXPECT_GT(dropped_write_count_, 0U);
+  EXPECT_GE(count_hits(objects_), first_objects.size());
+  EXPECT_EQ(count_hits(objects_), objects_.size());
+  open_cache();
+  EXPECT_TRUE(recover_working_set());
 }
 
 TEST_F(DiskFaultTest, survives_a_full_disk) {

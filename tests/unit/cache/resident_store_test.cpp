@@ -7,6 +7,7 @@
 #include "cache/disk_tier.h"
 #include "common/checksum.h"
 #include "common/concurrency.h"
+#include "support/descriptor_shortage.h"
 #include "support/temporary_directory.h"
 #include "support/waiting.h"
 #include "test_objects.h"
@@ -64,6 +65,33 @@ TEST_F(ResidentStoreTest, reads_extents_that_one_or_several_pieces_cover) {
   EXPECT_FALSE(can_read(5999, 2));
   EXPECT_FALSE(store_->read_range(object_.reference.id, {1000, ~std::uint64_t{0}}));
   EXPECT_TRUE(store_->take_lost_pieces().empty());
+}
+
+TEST_F(ResidentStoreTest, keeps_intact_pieces_during_a_shortage_of_descriptors) {
+  write_range(1000, 4000);
+  const PieceId section = make_derived_piece_id(make_extent(0, 500), "bounds");
+  const PieceId packed = make_piece_id(make_extent(6000, 500), PieceKind::kPacked);
+  ASSERT_TRUE(store_->write_piece(section, "section"));
+  ASSERT_TRUE(store_->write_piece(packed, "pages"));
+  const StoredPiece stored = store_->list_packed_pieces(packed.object).at(0);
+  const auto count_successful_reads = [&] {
+    return std::ranges::count(
+        std::array{can_read(1200, 300), store_->read_derived(section).has_value(),
+                   store_->read_piece(stored, {0, 5}, true).has_value(),
+                   store_->read_range(packed.object, {1000, 10}).has_value()},
+        true);
+  };
+  ASSERT_EQ(count_successful_reads(), 4);
+  const PieceId further = make_piece_id(make_extent(9000, 10), PieceKind::kPlanned);
+  std::optional<DescriptorShortage> shortage(std::in_place);
+  const auto read_count = count_successful_reads();
+  const bool is_written = store_->write_piece(further, get_bytes(9000, 10));
+  shortage.reset();
+  EXPECT_EQ(read_count, 0);
+  EXPECT_FALSE(is_written);
+  EXPECT_EQ(store_->get_shortage_count(), 1);
+  EXPECT_TRUE(store_->take_lost_pieces().empty());
+  EXPECT_EQ(count_successful_reads(), 4);
 }
 
 TEST_F(ResidentStoreTest, keeps_all_but_staged_pieces_across_a_restart) {
