@@ -10,6 +10,7 @@
 #include "block_storage/index_shard.h"
 #include "catalog/index_coverage.h"
 #include "catalog/index_probe.pb.h"
+#include "catalog/read_sampling.h"
 #include "common/concurrency.h"
 #include "common/metrics.h"
 
@@ -306,6 +307,8 @@ Task<Result<std::vector<PartitionLocators>>> probe_indexes(CacheReader cache,
     CO_ASSIGN_OR_RETURN(
         whole, co_await load_index_coverage(cache, table, column, RequestClass::kMetadata));
   }
+  record_index_probes(*cache, table.table_id, column,
+                      values.size() * (whole ? 1 : partitions.size()));
   // Without merged segments, the partitions that are not selected cost nothing.
   IndexCoverage selected;
   for (const std::size_t index : whole ? partitions.first(0) : partitions)

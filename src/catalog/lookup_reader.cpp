@@ -137,8 +137,8 @@ class LookupReader {
       CO_RETURN_IF_ERROR(usage_.reserve_memory(0));
       if (!remaining.empty() && is_time_slice_over()) co_await yield_time_slice();
     }
-    record_partition_reads(scan_.get_cache(), scan_.get_table(), read_partitions_,
-                           scan_.get_columns(), RequestClass::kLookup);
+    record_lookup_reads(scan_.get_cache(), scan_.get_table(), read_partitions_, scan_.get_columns(),
+                        scan_.get_constraints());
     std::ranges::sort_heap(leaders_, KeyOrder{limit_.is_backward}, &KeyedRow::key);
     for (const KeyedRow& leader : leaders_) result_.rows.push_back(leader.row);
     if (partition_order_)

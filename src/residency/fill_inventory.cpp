@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "residency/omitted_indexes.h"
 #include "residency/resident_partitions.h"
 
 namespace fenceline {
@@ -131,7 +132,7 @@ std::optional<std::vector<TableFillProgress>> FillInventory::take_progress() {
 std::vector<PieceId> FillInventory::add_page(TableId id, Table& table, const PartitionPage& page,
                                              bool is_refill) {
   std::vector<PieceId> keys;
-  visit_resident_partitions(page, [&](const PartitionView& partition) {
+  const auto add_partition = [&](const PartitionView& partition) {
     for (FillSource& source : list_fill_sources(partition, table)) {
       Entry& entry = table.entries[keys.emplace_back(source.compute_key())];
       entry.table = id;
@@ -140,7 +141,8 @@ std::vector<PieceId> FillInventory::add_page(TableId id, Table& table, const Par
       source.is_refill = is_demanded ? entry.source.is_refill : is_refill;
       set_source(entry, std::move(source));
     }
-  });
+  };
+  visit_resident_partitions(page, add_partition, get_omitted_indexes(*table.plan));
   return keys;
 }
 

@@ -11,13 +11,22 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 32;
 
+IndexSize measure_index(const PartitionIndex& index) {
+  IndexSize size{index.column, static_cast<std::uint32_t>(index.segments.size())};
+  for (const IndexSegment& segment : index.segments) {
+    for (const IndexShard& shard : segment.shards) size.bytes += shard.object.size;
+  }
+  return size;
+}
+
 PartitionSize measure_partition(const PartitionView& partition) {
   const ContentView& content = partition.content;
   PartitionSize size{EncodedKey(partition.lower_bound), content.byte_count,
                      compute_index_size(content)};
   if (size.metadata_bytes > 0) {
-    for (const PartitionIndex& index : unpack_indexes(content.indexes))
-      size.index_segment_count += static_cast<std::uint32_t>(index.segments.size());
+    for (const PartitionIndex& index : unpack_indexes(content.indexes)) {
+      if (!index.segments.empty()) size.indexes.push_back(measure_index(index));
+    }
   }
   if (content.manifest_list.empty()) return size;
   for (const ManifestEntry& entry : content.list_manifests())

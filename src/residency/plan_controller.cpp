@@ -1,5 +1,6 @@
 #include "residency/plan_controller.h"
 
+#include <bit>
 #include <boost/asio/post.hpp>
 #include <ranges>
 
@@ -8,6 +9,7 @@
 #include "log/history_format.pb.h"
 #include "residency/column_sampling.h"
 #include "residency/key_sampling.h"
+#include "residency/omitted_indexes.h"
 #include "residency/range_handover.h"
 
 namespace fenceline {
@@ -44,6 +46,15 @@ void record_moving_ranges(std::size_t count) {
   static auto& gauge =
       get_gauge("fenceline_plan_moving_ranges", "Ranges whose next owners are still copying them");
   gauge.Set(static_cast<double>(count));
+}
+
+void record_omitted_indexes(const ResidencyPlan& plan) {
+  static auto& gauge = get_gauge("fenceline_plan_omitted_indexes",
+                                 "Indexes that are read too rarely to be resident");
+  int count = 0;
+  for (const auto& table : plan.tables | std::views::values)
+    count += std::popcount(get_omitted_indexes(*table));
+  gauge.Set(count);
 }
 
 }  // namespace
@@ -216,6 +227,7 @@ void PlanController::update_handovers(const MemberStates& members) {
 
 void PlanController::install_plan(std::shared_ptr<const ResidencyPlan> plan) {
   term_->plan = plan;
+  record_omitted_indexes(*plan);
   services_.cache.get_pool().set_plan(plan);
   publisher_.publish_plan(std::move(plan));
 }

@@ -6,6 +6,7 @@
 
 #include "common/compression.h"
 #include "common/envelope.h"
+#include "residency/omitted_indexes.h"
 
 namespace fenceline {
 namespace {
@@ -35,7 +36,8 @@ void encode_table_plan(TableId id, const TablePlan& table, proto::TablePlan& mes
     encoded.set_narrow_priority(target.narrow_priority);
   }
   message.set_narrow_columns(table.narrow_columns);
-  for (const ColumnSize& size : table.column_sizes) {
+  message.set_omitted_indexes(get_omitted_indexes(table));
+  for (const ColumnSize& size : list_column_sizes(table)) {
     message.add_column_ids(size.column.value);
     message.add_column_fractions(size.fraction);
   }
@@ -79,6 +81,7 @@ std::optional<TablePlan> decode_table_plan(const proto::TablePlan& message) {
     if (std::isnan(fraction) || fraction < 0) return std::nullopt;
     table.column_sizes.push_back({ColumnId{id}, std::min(fraction, kMaxColumnFraction)});
   }
+  set_omitted_indexes(table, message.omitted_indexes());
   if (!table.is_valid()) return std::nullopt;
   return table;
 }

@@ -66,6 +66,10 @@ struct PlannerOptions {
   double small_pool_metadata_share = 0.25;
 };
 
+/// A copy that the previous plan lacks is added only while this fraction of the capacity is left
+/// below the limit, so that small changes of sizes and priorities do not move data.
+inline constexpr double kHysteresisShare = 0.02;
+
 struct PartitionDraft {
   /// Includes the row groups that two ranges hold.
   float block_bytes = 0;
@@ -111,6 +115,8 @@ struct TableDraft {
   std::array<OwnerLoad, kMaxCopyCount> loads;
   ColumnMask narrow_columns = 0;
   std::vector<ColumnSize> column_sizes;
+  /// See omitted_indexes.h.
+  ColumnMask omitted_indexes = 0;
   /// Set if the table has no layout. It then has no `partitions`, and keeps this plan and its
   /// `loads`. Only an owner that is no longer a member is replaced.
   std::shared_ptr<const TablePlan> retained_plan;

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "catalog/read_sampling.h"
 #include "residency/column_selection.h"
 #include "residency/read_priority.h"
 
@@ -47,12 +48,17 @@ void PopularityModel::record_reads(const TableLayouts& tables,
   for (const auto& [table, lower_bound, sample_count, columns] : counts) {
     const auto entry = tables.find(table);
     if (entry == tables.end()) continue;
+    if (lower_bound == kIndexProbeBound) {
+      index_usage_.add_probes(table, columns, static_cast<double>(sample_count));
+      continue;
+    }
     const TableLayout& layout = *entry->second;
     const auto partition =
         std::ranges::lower_bound(layout, lower_bound, {}, &PartitionSize::lower_bound);
     if (partition == layout.end() || partition->lower_bound != lower_bound) continue;
     const auto age = static_cast<std::size_t>(layout.end() - partition) - 1;
     add_count(table, age, columns, static_cast<double>(sample_count));
+    index_usage_.add_partition_reads(table, static_cast<double>(sample_count));
     added_total_ += static_cast<double>(sample_count);
   }
 }
@@ -90,6 +96,7 @@ void PopularityModel::decay_counts(const TableLayouts& tables, TimePoint now) {
   absl::erase_if(counts_, is_dropped);
   absl::erase_if(column_counts_, is_dropped);
   scale_counts(factor);
+  index_usage_.decay_counts(factor, is_dropped);
 }
 
 void PopularityModel::seed_from_plan(const TableLayouts& tables, const ResidencyPlan& plan) {

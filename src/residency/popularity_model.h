@@ -8,12 +8,14 @@
 
 #include "cache/residency_plan.h"
 #include "common/clock.h"
+#include "residency/index_usage.h"
 #include "residency/table_layout.h"
 
 namespace fenceline {
 
 struct PartitionReadCount {
   TableId table;
+  /// With `kIndexProbeBound`, this counts the probes of the index of `columns` instead.
   EncodedKey lower_bound;
   /// The number of sampled statements that read the partition, not scaled by the sampling rate,
   /// which must be the same for all partitions.
@@ -33,7 +35,7 @@ class PopularityModel {
   void record_reads(const TableLayouts& tables, std::span<const PartitionReadCount> counts,
                     TimePoint now);
 
-  /// Replaces all counts with ones that correspond to the priorities of `plan`.
+  /// Replaces the counts of the partitions with ones that correspond to the priorities of `plan`.
   void seed_from_plan(const TableLayouts& tables, const ResidencyPlan& plan);
 
   /// Returns the share of all reads for each partition of each table, in the order of `tables`.
@@ -45,6 +47,7 @@ class PopularityModel {
   /// Returns, by age, the fraction of a partition's reads that need only `columns`.
   std::vector<float> estimate_narrow_fractions(TableId table, std::size_t partition_count,
                                                ColumnMask columns) const;
+  const IndexUsage& get_index_usage() const { return index_usage_; }
 
  private:
   void add_count(TableId table, std::size_t age, ColumnMask columns, double count);
@@ -59,6 +62,7 @@ class PopularityModel {
   absl::flat_hash_map<TableId, std::vector<double>> counts_;
   /// The part of `counts_` that belongs to each frequent set of columns.
   absl::flat_hash_map<TableId, std::map<ColumnMask, std::vector<double>>> column_counts_;
+  IndexUsage index_usage_;
   std::optional<TimePoint> decay_time_;
   /// The sum of `counts_` at `decay_time_`, and the samples that were added since.
   double decayed_total_ = 0;

@@ -7,6 +7,8 @@
 #include "cache/piece_id.h"
 #include "common/assertion.h"
 #include "residency/column_selection.h"
+#include "residency/index_selection.h"
+#include "residency/omitted_indexes.h"
 #include "residency/range_assignment.h"
 #include "residency/read_priority.h"
 #include "residency/target_selection.h"
@@ -37,12 +39,27 @@ float estimate_disk_bytes(std::uint64_t bytes, std::size_t file_count) {
 }
 
 /// Each range has a file for its manifest sections, and one for its pages of each index segment.
-float estimate_metadata_bytes(const PartitionSize& size, std::size_t range_count) {
-  const std::uint64_t file_count = range_count * (size.index_segment_count + 1);
-  const std::uint64_t duplicate_bytes =
-      (range_count - 1) * size.index_segment_count * kIndexPageBytes;
-  return estimate_disk_bytes(size.metadata_bytes + std::min(size.metadata_bytes, duplicate_bytes),
-                             file_count);
+float estimate_metadata_bytes(const PartitionSize& size, std::size_t range_count,
+                              ColumnMask omitted_indexes) {
+  std::uint64_t bytes = size.metadata_bytes;
+  std::uint64_t segment_count = 0;
+  for (const IndexSize& index : size.indexes) {
+    if (is_subset(get_column_bit(index.column), omitted_indexes)) {
+      bytes -= std::min(bytes, index.bytes);
+    } else {
+      segment_count += index.segment_count;
+    }
+  }
+  const std::uint64_t duplicate_bytes = (range_count - 1) * segment_count * kIndexPageBytes;
+  return estimate_disk_bytes(bytes + std::min(bytes, duplicate_bytes),
+                             range_count * (segment_count + 1));
+}
+
+void subtract_omitted_indexes(TableDraft& table) {
+  if (table.omitted_indexes == 0) return;
+  for (auto&& [partition, size] : std::views::zip(table.partitions, *table.layout))
+    partition.metadata_bytes =
+        estimate_metadata_bytes(size, table.ranges.size(), table.omitted_indexes);
 }
 
 double sum_table_bytes(const TableLayouts& tables) {
@@ -102,7 +119,9 @@ std::vector<ResidencyTarget> make_targets(const TableDraft& table) {
 
 /// Omits the ranges.
 TablePlan make_table_plan(const TableDraft& table) {
-  return {{}, make_targets(table), table.narrow_columns, table.column_sizes};
+  TablePlan plan{{}, make_targets(table), table.narrow_columns, table.column_sizes};
+  set_omitted_indexes(plan, table.omitted_indexes);
+  return plan;
 }
 
 }  // namespace
@@ -112,7 +131,8 @@ void ResidencyPlanner::restore_plan(std::shared_ptr<const ResidencyPlan> plan) {
   plan_ = std::move(plan);
   is_plan_restored_ = true;
   for (const auto& [id, table] : plan_->tables) {
-    if (!table->column_sizes.empty()) measured_columns_.try_emplace(id, table->column_sizes);
+    std::vector<ColumnSize> sizes = list_column_sizes(*table);
+    if (!sizes.empty()) measured_columns_.try_emplace(id, std::move(sizes));
   }
 }
 
@@ -175,6 +195,7 @@ PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
   for (const auto& [id, layout] : tables) {
     const std::shared_ptr<const TablePlan> plan = plan_->get_table_plan(id);
     TableDraft table{.id = id, .layout = layout.get(), .ranges = list_remaining_ranges(id)};
+    table.omitted_indexes = get_omitted_indexes(*plan);
     if (const auto measured = measured_columns_.find(id); measured != measured_columns_.end()) {
       table.column_sizes = measured->second.sizes;
       table.narrow_columns = select_narrow_columns(popularity.estimate_column_shares(id),
@@ -200,7 +221,7 @@ PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
       const float read_share = read_shares[draft.partitions.size()];
       draft.partitions.push_back({
           .block_bytes = estimate_bytes(packed_fraction),
-          .metadata_bytes = estimate_metadata_bytes(size, plan->ranges.size()),
+          .metadata_bytes = estimate_metadata_bytes(size, plan->ranges.size(), 0),
           .read_share = read_share,
           .table_index = static_cast<std::uint32_t>(draft.tables.size()),
           .previous_copy_count = target->copy_count,
@@ -272,6 +293,8 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
   PlanDraft draft = make_draft(tables, popularity);
   add_unreadable_tables(unreadable_tables, draft);
   removed_split_keys_.clear();
+  select_indexes(draft, popularity.get_index_usage(), owners, options_);
+  for (TableDraft& table : draft.tables) subtract_omitted_indexes(table);
   TargetSelection selection(draft, owners, options_);
   if (now >= next_forecast_time_) {
     forecast_ = selection.forecast_capacities();

@@ -27,14 +27,16 @@ bool overlaps_neighbour(const PartitionPage& page, std::size_t index, ColumnId c
 }  // namespace
 
 void visit_resident_partitions(const PartitionPage& page,
-                               absl::FunctionRef<void(const PartitionView&)> visit) {
+                               absl::FunctionRef<void(const PartitionView&)> visit,
+                               ColumnMask omitted_indexes) {
   for (std::size_t index = 0; index < page.size(); ++index) {
     PartitionView partition = page.get_view(index);
     std::string packed_indexes;
     if (compute_index_size(partition.content) > 0) {
       std::vector<PartitionIndex> indexes = unpack_indexes(partition.content.indexes);
       std::erase_if(indexes, [&](const PartitionIndex& own) {
-        return own.backfill || (own.is_ordered && !overlaps_neighbour(page, index, own.column));
+        return own.backfill || is_subset(get_column_bit(own.column), omitted_indexes) ||
+               (own.is_ordered && !overlaps_neighbour(page, index, own.column));
       });
       partition.content.indexes = packed_indexes = pack_indexes(indexes);
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -10,6 +12,14 @@
 
 namespace fenceline {
 
+/// The objects of one column's index in one partition.
+struct IndexSize {
+  ColumnId column;
+  /// Each range holds a piece of each segment.
+  std::uint32_t segment_count = 0;
+  std::uint64_t bytes = 0;
+};
+
 struct PartitionSize {
   std::uint64_t get_total_bytes() const { return block_bytes + metadata_bytes; }
 
@@ -18,8 +28,8 @@ struct PartitionSize {
   std::uint64_t block_bytes = 0;
   /// Of the manifests and the indexes that are objects of their own.
   std::uint64_t metadata_bytes = 0;
-  /// Of all those indexes. Each range holds a piece of each segment.
-  std::uint32_t index_segment_count = 0;
+  /// The part of `metadata_bytes` that those indexes take.
+  absl::InlinedVector<IndexSize, 1> indexes;
 };
 
 /// A table's partitions that have rows, in ascending order of their lower bounds. The *age* of a

@@ -10,9 +10,6 @@ namespace {
 
 /// The limit of one member's resident data, as a fraction of its capacity. The filler uses 15/16.
 constexpr double kMemberResidentShare = 0.935;
-/// A copy that the previous plan lacks is added only while this fraction of the capacity is left
-/// below the limit, so that small changes of sizes and priorities do not move data.
-constexpr double kHysteresisShare = 0.02;
 /// In a pool that cannot hold the popular partitions, demand filling keeps their most read row
 /// groups. A whole partition is better only if its priority exceeds by this much that of the
 /// partition at which the pool would be full.
@@ -24,9 +21,6 @@ constexpr double kMinReplicatedReadShare = 0.85;
 constexpr double kMinRetainedReadShare = 0.75;
 /// Of all reads. It is low, because those of a batch in key order rarely need a request each.
 constexpr double kMinRetainedTotalShare = 0.4;
-/// A second copy ranks this many priorities below a first one. It saves a third as many misses, and
-/// only while a zone is lost. See journal/second-copies.md.
-constexpr int kSecondCopyPriorityOffset = 3;
 /// The limit of second copies of other partitions' metadata. Manifests fit, but indexes that are
 /// not merged could take a fifth of the pool.
 constexpr double kMaxSecondMetadataShare = 0.04;

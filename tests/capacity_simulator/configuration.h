@@ -19,6 +19,8 @@ inline constexpr double kBlockBytes = 4.7e6;
 inline constexpr double kManifestBytesPerByte = 0.0019;
 inline constexpr double kIndexPageBytes = 9'000;
 inline constexpr ColumnId kTotalsColumn{1};
+inline constexpr ColumnId kInvoiceColumn{2};
+inline constexpr ColumnId kUnusedIndexColumn{3};
 
 /// The defaults are the full size.
 struct Configuration {
@@ -43,6 +45,8 @@ struct Configuration {
   /// What reports leave of a disk's 1 GB/s.
   double disk_bytes_per_second = 0.75e9;
 
+  /// Hides from the planner which reads repeat and which metadata is an index, as in release 4.
+  bool ranks_by_reads = false;
   PlannerOptions planner;
   Duration plan_interval = std::chrono::seconds(30);
   std::uint64_t seed = 1;

@@ -13,6 +13,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// 200 queries/s beside 2,700.
+constexpr double kDashboardShare = 0.074;
+/// Two indexes on columns of random values.
+constexpr double kUnusedIndexBytesPerByte = 0.5;
+
 class Runner {
  public:
   Runner(const Configuration& configuration, Duration duration, Duration interval, bool has_refill)
@@ -33,6 +38,23 @@ class Runner {
   void run_new_month() { run_commit(plan_new_month(configuration_.table_count)); }
   void run_lost_replica() { run_loss(configuration_.replica_count); }
   void run_lost_zone() { run_loss(kZoneCount); }
+
+  void run_dashboard() {
+    warm_up();
+    simulation_.set_dashboard_rate(kDashboardShare * configuration_.query_rate);
+    run_intervals_and_lose_zone();
+  }
+
+  void run_unused_indexes() {
+    warm_up();
+    simulation_.add_unused_indexes(kUnusedIndexBytesPerByte);
+    run_intervals_and_lose_zone();
+  }
+
+  void run_control() {
+    warm_up();
+    run_intervals_and_lose_zone();
+  }
 
   void run_join() {
     warm_up();
@@ -90,6 +112,17 @@ class Runner {
     print_interval("staging", run_changes(simulation_, changes, duration_));
     fmt::println("loaded before the commit: {:.1f}%", 100 * simulation_.get_staged_fraction());
     run_intervals(10 * interval_);
+  }
+
+  /// Completes the fill before each interval, which therefore shows the effect of the plan alone.
+  void run_intervals_and_lose_zone() {
+    for (Duration end = interval_; end <= duration_; end += interval_) {
+      simulation_.complete_fill();
+      run_interval(end);
+    }
+    for (std::size_t index = 1; index < configuration_.replica_count; index += kZoneCount)
+      simulation_.get_pool().lose_replica(index);
+    print_interval("no zone", simulation_.run_for(10s));
   }
 
   /// Loses every `stride`th replica.
@@ -168,6 +201,9 @@ int run_program(int argument_count, char** arguments) {
       {"new-month", &Runner::run_new_month},
       {"lost-replica", &Runner::run_lost_replica},
       {"lost-zone", &Runner::run_lost_zone},
+      {"dashboard", &Runner::run_dashboard},
+      {"unused-indexes", &Runner::run_unused_indexes},
+      {"control", &Runner::run_control},
       {"join", &Runner::run_join},
       {"drain", &Runner::run_drain},
       {"rolling-restart", &Runner::run_rolling_restart}};
@@ -200,6 +236,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--resident-share", configuration.planner.resident_share);
   app.add_option("--replicated-share", configuration.planner.replicated_share);
   app.add_option("--small-pool-metadata-share", configuration.planner.small_pool_metadata_share);
+  app.add_flag("--rank-by-reads", configuration.ranks_by_reads,
+               "Count repeated reads and hold every index, as release 4 did");
   app.add_option("--seed", configuration.seed);
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -9,6 +9,7 @@
 #include "block_storage/manifest.h"
 #include "block_storage/partition_content.h"
 #include "common/assertion.h"
+#include "residency/omitted_indexes.h"
 #include "residency/read_priority.h"
 
 namespace fenceline::capacity_simulator {
@@ -55,6 +56,10 @@ std::size_t Table::find_range(double key_fraction) const {
 double Table::get_range_share(std::size_t range_index) const {
   return (range_index + 1 < get_range_count() ? range_starts[range_index + 1] : 1) -
          range_starts[range_index];
+}
+
+bool Table::holds_index(ColumnId column) const {
+  return !plan || !is_subset(get_column_bit(column), get_omitted_indexes(*plan));
 }
 
 Pool::Pool(const Configuration& configuration, const Workload& workload)
@@ -230,12 +235,28 @@ void Pool::add_month(std::size_t table_index, double staged_fraction) {
 
 void Pool::update_layout(std::size_t table_index) {
   const Table& table = tables_[table_index];
+  PartitionSize size{{},
+                     static_cast<std::uint64_t>(table.block_bytes),
+                     static_cast<std::uint64_t>(table.manifest_bytes + table.index_bytes +
+                                                table.unused_index_bytes)};
+  for (const auto& [column, bytes] : {std::pair(kInvoiceColumn, table.index_bytes),
+                                      std::pair(kUnusedIndexColumn, table.unused_index_bytes)}) {
+    if (bytes > 0 && !configuration_.ranks_by_reads)
+      size.indexes.push_back({column, 0, static_cast<std::uint64_t>(bytes)});
+  }
   TableLayout layout;
   for (std::size_t month = table.end_month - kMonthCount; month < table.end_month; ++month) {
-    layout.emplace_back(encode_month(month), static_cast<std::uint64_t>(table.block_bytes),
-                        static_cast<std::uint64_t>(table.manifest_bytes + table.index_bytes));
+    layout.emplace_back(size).lower_bound = encode_month(month);
   }
   layouts_[TableId{table_index}] = std::make_shared<const TableLayout>(std::move(layout));
+}
+
+void Pool::add_unused_indexes(double bytes_per_byte) {
+  for (std::size_t index = 0; index < tables_.size(); ++index) {
+    Table& table = tables_[index];
+    if (table.index_bytes > 0) table.unused_index_bytes = table.block_bytes * bytes_per_byte;
+    update_layout(index);
+  }
 }
 
 void Pool::lose_replica(std::size_t replica_index) {
@@ -279,9 +300,12 @@ PieceSize Pool::get_piece_size(const CellAddress& address, Content content) cons
     const double start = table.range_starts[address.range_index];
     size = {table.manifest_bytes * share,
             std::ceil((start + share) * manifest_count) - std::ceil(start * manifest_count)};
-    if (table.index_bytes > 0) {
-      size.bytes += table.index_bytes * share + (share < 1 ? kIndexPageBytes : 0);
-      size.request_count += count_requests(table.index_bytes, kBlockBytes);
+    const double index_bytes =
+        (table.holds_index(kInvoiceColumn) ? table.index_bytes : 0) +
+        (table.holds_index(kUnusedIndexColumn) ? table.unused_index_bytes : 0);
+    if (index_bytes > 0) {
+      size.bytes += index_bytes * share + (share < 1 ? kIndexPageBytes : 0);
+      size.request_count += count_requests(index_bytes, kBlockBytes);
     }
     size.request_count = std::max(size.request_count, 1.0);
   }

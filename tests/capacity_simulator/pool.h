@@ -8,6 +8,7 @@
 
 #include "capacity_simulator/demand_cache.h"
 #include "capacity_simulator/workload.h"
+#include "catalog/repeated_read_filter.h"
 #include "object_store/admission_control.h"
 #include "residency/fill_scheduler.h"
 #include "residency/pool_state.h"
@@ -68,11 +69,13 @@ struct Table {
   std::size_t get_range_count() const { return range_starts.size(); }
   std::size_t find_range(double key_fraction) const;
   double get_range_share(std::size_t range_index) const;
+  bool holds_index(ColumnId column) const;
 
   /// Of each partition. An inline manifest counts as 0.
   double block_bytes = 0;
   double manifest_bytes = 0;
   double index_bytes = 0;
+  double unused_index_bytes = 0;
   /// The partitions are the `kMonthCount` months before this one.
   std::size_t end_month = kMonthCount;
   std::shared_ptr<const TablePlan> plan;
@@ -88,6 +91,7 @@ struct Replica {
   FillScheduler scheduler;
   AdmissionController admission{1};
   DemandCache demand_cache;
+  RepeatedReadFilter read_filter;
 };
 
 struct PieceSize {
@@ -124,6 +128,9 @@ class Pool {
   void exchange_partition(std::size_t table_index, std::size_t age, double staged_fraction);
   /// Also drops the oldest month.
   void add_month(std::size_t table_index, double staged_fraction);
+  /// Gives each table indexes that no lookup reads. Their pieces have their size only after
+  /// `exchange_partition`.
+  void add_unused_indexes(double bytes_per_byte);
   void lose_replica(std::size_t replica_index);
 
   /// Returns null if the piece's rows or range have been replaced.

@@ -3,10 +3,12 @@
 #include <absl/random/distributions.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <ranges>
 
 #include "block_storage/manifest.h"
+#include "catalog/read_sampling.h"
 #include "common/checksum.h"
 #include "residency/range_handover.h"
 
@@ -16,6 +18,7 @@ namespace {
 /// The interval of quota updates.
 constexpr Duration kStep = std::chrono::milliseconds(100);
 constexpr std::size_t kSamplingPeriod = 16;
+constexpr int kDashboardAccountCount = 3;
 
 // A GET takes a log-normal time with a median of 30 ms and a p99 of 100 ms, plus its transfer.
 constexpr double kGetMedianMilliseconds = 30;
@@ -38,7 +41,8 @@ Simulation::Simulation(const Configuration& configuration)
       pool_(configuration, workload_),
       fill_(configuration_, pool_),
       planner_(configuration.planner),
-      sample_counts_(configuration.table_count) {
+      sample_counts_(configuration.table_count),
+      probe_counts_(configuration.table_count) {
   for (std::size_t table = 0; table < configuration.table_count; ++table) {
     planner_.set_column_sizes(
         TableId{table},
@@ -55,8 +59,13 @@ Statistics Simulation::run_for(Duration duration) {
     if (now_ >= plan_time_ + configuration_.plan_interval) update_plan();
     update_quotas();
     const int count = absl::Poisson<int>(generator_, configuration_.query_rate * step_seconds);
-    for (int index = 0; index < count; ++index) run_lookup(now_ + kStep * index / count);
+    for (int index = 0; index < count; ++index)
+      record_query(run_lookup(workload_.draw_lookup(generator_), now_ + kStep * index / count));
     now_ += kStep;
+    for (int index = 0; index < std::lround(dashboard_rate_ * step_seconds); ++index) {
+      const double position = absl::Uniform(generator_, 0, kDashboardAccountCount) + 0.5;
+      run_lookup({0, position / kDashboardAccountCount, 0, kMonthCount}, now_);
+    }
     run_scans();
     fill_.announce_blocks(announced_bytes_per_second_ * step_seconds / kBlockBytes);
     if (has_refill_)
@@ -73,10 +82,23 @@ Statistics Simulation::run_staging(Duration duration, double bytes) {
   return statistics;
 }
 
+void Simulation::add_unused_indexes(double bytes_per_byte) {
+  pool_.add_unused_indexes(bytes_per_byte);
+  update_plan();
+  for (std::size_t table = 0; table < configuration_.table_count; ++table) {
+    if (pool_.get_table(table).unused_index_bytes == 0) continue;
+    for (std::size_t age = 0; age < kMonthCount; ++age) pool_.exchange_partition(table, age, 0);
+  }
+  complete_fill();
+}
+
 void Simulation::update_plan() {
   plan_time_ = now_;
   std::vector<PartitionReadCount> counts;
   for (std::size_t table = 0; table < sample_counts_.size(); ++table) {
+    if (const std::uint32_t count = std::exchange(probe_counts_[table], 0); count > 0)
+      counts.emplace_back(TableId{table}, EncodedKey(kIndexProbeBound), count,
+                          get_column_bit(kInvoiceColumn));
     for (std::size_t age = 0; age < kMonthCount; ++age) {
       const auto [count, narrow_count] = std::exchange(sample_counts_[table][age], {});
       const std::size_t month = pool_.get_table(table).end_month - 1 - age;
@@ -135,17 +157,31 @@ void Simulation::run_scans() {
   }
 }
 
-void Simulation::run_lookup(TimePoint now) {
-  const Lookup lookup = workload_.draw_lookup(generator_);
+void Simulation::sample_lookup(const Lookup& lookup) {
+  const Table& table = pool_.get_table(lookup.table_index);
+  if (lookup.uses_index) ++probe_counts_[lookup.table_index];
+  std::deque<Replica>& replicas = pool_.get_replicas();
+  RepeatedReadFilter& filter =
+      replicas[lookup_count_ / kSamplingPeriod % replicas.size()].read_filter;
+  const std::size_t kind = lookup.is_narrow() ? 1 : 0;
+  for (std::size_t age = lookup.first_age; age < lookup.first_age + lookup.month_count; ++age) {
+    const std::uint64_t partition = lookup.table_index << 32 | (table.end_month - age) << 1 | kind;
+    if (configuration_.ranks_by_reads ||
+        filter.record_read(partition, std::bit_cast<std::uint64_t>(lookup.key_fraction),
+                           static_cast<std::uint64_t>(table.block_bytes)))
+      ++sample_counts_[lookup.table_index][age][kind];
+  }
+}
+
+std::optional<double> Simulation::run_lookup(const Lookup& lookup, TimePoint now) {
   const Table& table = pool_.get_table(lookup.table_index);
   const std::size_t range_index = table.find_range(lookup.key_fraction);
-  const bool is_sampled = ++lookup_count_ % kSamplingPeriod == 0;
+  if (++lookup_count_ % kSamplingPeriod == 0) sample_lookup(lookup);
   Unit first_unit = table.manifest_bytes > 0 ? Unit::kManifest : Unit::kRowGroup;
   if (lookup.uses_index && table.index_bytes > 0) first_unit = Unit::kIndexPage;
   double latency = 0;
   bool is_refused = false;
   for (std::size_t age = lookup.first_age; age < lookup.first_age + lookup.month_count; ++age) {
-    if (is_sampled) ++sample_counts_[lookup.table_index][age][lookup.is_narrow() ? 1 : 0];
     const CellAddress address{lookup.table_index, table.end_month - 1 - age, range_index};
     double partition_latency = 0;
     for (const Unit unit : {Unit::kIndexPage, Unit::kManifest, Unit::kRowGroup}) {
@@ -157,10 +193,14 @@ void Simulation::run_lookup(TimePoint now) {
     }
     latency = std::max(latency, partition_latency);
   }
+  return is_refused ? std::nullopt : std::optional(latency);
+}
+
+void Simulation::record_query(std::optional<double> latency) {
   ++statistics_.query_count;
-  ++(is_refused ? statistics_.refused_count
-                : statistics_.latency_counts[std::min(static_cast<std::size_t>(std::ceil(latency)),
-                                                      Statistics::kMaxLatencyMilliseconds)]);
+  ++(!latency ? statistics_.refused_count
+              : statistics_.latency_counts[std::min(static_cast<std::size_t>(std::ceil(*latency)),
+                                                    Statistics::kMaxLatencyMilliseconds)]);
 }
 
 std::optional<double> Simulation::read_unit(const CellAddress& address, const Lookup& lookup,
@@ -171,8 +211,10 @@ std::optional<double> Simulation::read_unit(const CellAddress& address, const Lo
   // A second owner that lacks the unit asks the first, which alone reads the store.
   std::size_t owner = cell.owners[0];
   const bool is_narrow = lookup.is_narrow() && unit == Unit::kRowGroup;
+  const bool is_omitted =
+      unit == Unit::kIndexPage && !pool_.get_table(address.table_index).holds_index(kInvoiceColumn);
   const auto has_copy = [&](std::size_t index) {
-    return replicas[index].is_alive &&
+    return replicas[index].is_alive && !is_omitted &&
            (cell.is_held(content, index) ||
             (is_narrow && cell.is_held(Content::kNarrowColumns, index)));
   };

@@ -44,6 +44,12 @@ class Simulation {
   /// Gives each replica its planned pieces at once.
   void complete_fill() { fill_.complete_transfers(); }
 
+  /// Adds this many queries per second for the totals of all months of three accounts of the first
+  /// table. Statistics include their store requests, but not the queries.
+  void set_dashboard_rate(double rate) { dashboard_rate_ = rate; }
+  /// Builds indexes that no lookup reads, and completes the fill of the resulting plan.
+  void add_unused_indexes(double bytes_per_byte);
+
   /// Without the refill, replicas load nothing, and ranges stay with their present owners.
   void set_refill(bool is_enabled) { has_refill_ = is_enabled; }
 
@@ -59,7 +65,10 @@ class Simulation {
   void update_plan();
   void update_quotas();
   void run_scans();
-  void run_lookup(TimePoint now);
+  /// Returns the milliseconds that the lookup waits for the store, or nothing if it is refused.
+  std::optional<double> run_lookup(const Lookup& lookup, TimePoint now);
+  void record_query(std::optional<double> latency);
+  void sample_lookup(const Lookup& lookup);
   /// Returns the milliseconds that the read waits for the store, or nothing if it is refused.
   std::optional<double> read_unit(const CellAddress& address, const Lookup& lookup, Unit unit,
                                   TimePoint now);
@@ -77,7 +86,10 @@ class Simulation {
   bool has_refill_ = true;
   /// Since the last plan, by table, age, and `Lookup::is_narrow`.
   std::vector<std::array<std::array<std::uint32_t, 2>, kMonthCount>> sample_counts_;
+  /// Since the last plan, by table.
+  std::vector<std::uint32_t> probe_counts_;
   std::size_t lookup_count_ = 0;
+  double dashboard_rate_ = 0;
   double announced_bytes_per_second_ = 0;
   double staged_fraction_ = 0;
   TimePoint now_;

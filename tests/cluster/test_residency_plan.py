@@ -1,11 +1,13 @@
 """The primary plans what the pool holds, from the replicas' reports."""
 
+import itertools
 import json
 
 from support.planned_table import (
     MONTH_COUNT,
     POOL_OPTIONS,
     check_lookups,
+    compute_note,
     create_lines,
     get_metric,
     list_cached_fractions,
@@ -24,6 +26,54 @@ def test_plan_follows_the_traffic_and_reaches_every_follower(start_cluster):
     for name in ("replica-1", "replica-2", "candidate-2"):
         wait_until(lambda name=name: get_metric(cluster, name, "fenceline_plan_updates_total"))
         check_lookups(cluster, range(MONTH_COUNT), name)
+
+
+def test_index_is_resident_only_once_it_is_searched(start_cluster):
+    cluster = start_cluster(*POOL_OPTIONS, replicas=2)
+    create_lines(cluster)
+    make_popular(cluster, 3)
+    writer = cluster.connect()
+    writer.execute("CREATE INDEX ON lines (note)")
+    reader = cluster.connect_after(writer)
+    accounts = itertools.cycle(range(1, 8000, 7))
+
+    def count_omitted_indexes():
+        return get_metric(cluster, "candidate-1", "fenceline_plan_omitted_indexes")
+
+    def is_omitted_after_key_lookups():
+        check_lookups(cluster, [3])
+        return count_omitted_indexes() == 1 and list_replicated_months(cluster) == {3}
+
+    def is_planned_after_index_lookups():
+        for account in itertools.islice(accounts, 20):
+            query = "SELECT account FROM lines WHERE note = %s"
+            assert reader.execute(query, [compute_note(account, 3)]).fetchall() == [(account,)]
+        return count_omitted_indexes() == 0
+
+    wait_until(is_omitted_after_key_lookups)
+    wait_until(is_planned_after_index_lookups)
+
+
+def test_repeated_lookups_of_one_account_leave_the_second_copies(start_cluster):
+    cluster = start_cluster(*POOL_OPTIONS, replicas=2)
+    create_lines(cluster)
+    make_popular(cluster, 3)
+    writer = cluster.connect()
+    reader = cluster.connect_after(writer)
+
+    def is_planned_after_lookups(table):
+        for _ in range(100):
+            rows = reader.execute("SELECT note FROM lines WHERE account = 1 AND month <> 3")
+            assert len(rows.fetchall()) == MONTH_COUNT - 1
+        query = "SELECT metadata_copies > 0 FROM fenceline.cache WHERE table_name = %s"
+        return writer.execute(query, [table]).fetchone()[0]
+
+    # The copies of a new table show that the planner has run again.
+    for table in ("first", "second", "third"):
+        writer.execute(f"CREATE TABLE {table} (id integer PRIMARY KEY)")
+        writer.execute(f"INSERT INTO {table} VALUES (1)")
+        wait_until(lambda table=table: is_planned_after_lookups(table))
+    assert 3 in list_replicated_months(cluster)
 
 
 def test_restarted_replica_receives_the_unchanged_plan(start_cluster):

@@ -195,6 +195,9 @@ TEST_F(DiskFaultTest, keeps_its_entries_during_and_after_a_shortage_of_descripto
   };
   const std::span<const StoredObject> first_objects = std::span(objects_).first(kObjectCount / 2);
   count_hits(first_objects);
+  // UBSan needs a pipe for its first check of each dynamic type, as in the destruction of a
+  // segment.
+  cache_.emplace(directory_, 4 * kCapacity, DiskAdmission::kFirstMiss);
   ASSERT_EQ(count_hits(first_objects), first_objects.size());
   {
     const DescriptorShortage shortage;

@@ -76,6 +76,26 @@ TEST(CapacitySimulation, serves_totals_from_narrow_columns_in_a_small_pool) {
   EXPECT_EQ(warm_up(narrow).refused_count, 0);
 }
 
+TEST(CapacitySimulation, keeps_second_copies_beside_a_dashboard_or_unused_indexes) {
+  for (const bool has_dashboard : {false, true}) {
+    for (const bool ranks_by_reads : {false, true}) {
+      SCOPED_TRACE(testing::Message()
+                   << "has_dashboard=" << has_dashboard << " ranks_by_reads=" << ranks_by_reads);
+      Configuration configuration = make_reduced_configuration();
+      configuration.table_count = 1;
+      configuration.ranks_by_reads = ranks_by_reads;
+      Simulation simulation(configuration);
+      warm_up(simulation);
+      const double previous_bytes = simulation.get_pool().measure_fill_state().second_copy_bytes;
+      ASSERT_GT(previous_bytes, 0);
+      has_dashboard ? simulation.set_dashboard_rate(400) : simulation.add_unused_indexes(0.5);
+      simulation.run_for(30s);
+      EXPECT_EQ(simulation.get_pool().measure_fill_state().second_copy_bytes > 0.9 * previous_bytes,
+                !ranks_by_reads);
+    }
+  }
+}
+
 TEST(CapacitySimulation, moves_ranges_to_joining_replicas_without_further_misses) {
   Configuration configuration = make_reduced_configuration();
   configuration.replica_count = 9;

@@ -13,6 +13,7 @@
 #include "cache/piece_reader.h"
 #include "cache/row_group_reads.h"
 #include "common/concurrency.h"
+#include "residency/omitted_indexes.h"
 #include "support/memory_network.h"
 #include "support/memory_object_store.h"
 #include "support/result_matchers.h"
@@ -241,6 +242,25 @@ TEST_F(FillerTest, loads_only_the_index_pages_and_filters_of_the_owned_hashes) {
   }
   EXPECT_FALSE(store.read_extent(directory.locate_page(kUpperHash)));
   EXPECT_FALSE(store.read_extent(directory.locate_filter(kUpperHash).value()));
+}
+
+TEST_F(FillerTest, loads_an_index_only_while_the_plan_does_not_omit_it) {
+  auto definition = std::make_shared<TableDefinition>(*table_.definition);
+  definition->indexes.push_back({"second", {ColumnId{2}}});
+  table_.definition = definition;
+  table_.partitions.set_content(1, write_content(kRowCount));
+  commit_table(*first_);
+  const auto plan = std::make_shared<TablePlan>(TablePlan{{{"", 0, {kFirstId}}}, {{"", 1, 1}}});
+  set_omitted_indexes(*plan, get_column_bit(ColumnId{2}));
+  first_->cache.get_pool().set_plan(
+      std::make_shared<ResidencyPlan>(ResidencyPlan{{{kTableId, plan}}}));
+  first_->filler.notify_plan_change();
+  wait_until_filled(*first_, 1, {});
+  const Extent index = list_index_parts(table_.partitions.get_view(1).content).at(0).extent;
+  ResidentStore& store = first_->get_disk().get_resident_store();
+  EXPECT_FALSE(store.read_extent(index));
+  set_plan(*first_, {{"", 0, {kFirstId}}});
+  wait_until([&] { return store.read_extent(index).has_value(); });
 }
 
 TEST_F(FillerTest, loads_the_owned_range_with_one_request_and_keeps_it_across_a_restart) {

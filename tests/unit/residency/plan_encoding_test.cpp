@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/compression.h"
+#include "residency/omitted_indexes.h"
 
 namespace fenceline {
 namespace {
@@ -90,6 +91,17 @@ TEST(PlanEncoding, RejectsDamagedOrForeignSavedPlan) {
     EXPECT_FALSE(decode_saved_plan(damaged, kIncarnation).has_value());
     EXPECT_FALSE(decode_saved_plan(bytes.substr(0, index), kIncarnation).has_value());
   }
+}
+
+TEST(PlanEncoding, saves_the_omitted_indexes_beside_the_column_sizes) {
+  const std::vector<ColumnSize> sizes = {{ColumnId{1}, 0.5F}};
+  const ColumnMask omitted_indexes = get_column_bit(ColumnId{1}) | get_column_bit(ColumnId{63});
+  const auto table = std::make_shared<TablePlan>(TablePlan{.column_sizes = sizes});
+  set_omitted_indexes(*table, omitted_indexes);
+  const ResidencyPlan plan{{{TableId{1}, table}}};
+  const auto saved = decode_saved_plan(encode_saved_plan(plan, kIncarnation), kIncarnation).value();
+  EXPECT_EQ(get_omitted_indexes(*saved->tables.at(TableId{1})), omitted_indexes);
+  EXPECT_EQ(list_column_sizes(*saved->tables.at(TableId{1})), sizes);
 }
 
 }  // namespace

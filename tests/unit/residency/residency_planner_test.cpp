@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/read_sampling.h"
 #include "common/checksum.h"
+#include "residency/omitted_indexes.h"
 #include "unit/residency/planner_test_support.h"
 
 namespace fenceline {
@@ -55,6 +57,30 @@ class ResidencyPlannerTest : public testing::Test {
     if (!result.key_sample_requests.empty())
       result = planner_.make_plan(tables_, model_, members_, now_, unreadable_tables_);
     plan_ = result.plan;
+  }
+
+  /// Gives each partition of each table an index of `share` times its blocks.
+  void add_index(ColumnId column, double share) {
+    for (auto& table : tables_ | std::views::values) {
+      TableLayout layout = *table;
+      for (PartitionSize& size : layout) {
+        const auto bytes =
+            static_cast<std::uint64_t>(share * static_cast<double>(size.block_bytes));
+        size.metadata_bytes += bytes;
+        size.indexes.push_back({column, 1, bytes});
+      }
+      table = std::make_shared<const TableLayout>(std::move(layout));
+    }
+  }
+
+  void record_probes(ColumnId column, std::uint64_t count, TableId table = kTable) {
+    const PartitionReadCount probes{table, EncodedKey(kIndexProbeBound), count,
+                                    get_column_bit(column)};
+    model_.record_reads(tables_, {&probes, 1}, now_);
+  }
+
+  ColumnMask find_omitted_indexes(TableId table = kTable) const {
+    return get_omitted_indexes(*plan_->tables.at(table));
   }
 
   /// Continues like a new primary, which has only the plan.
@@ -273,6 +299,65 @@ TEST_F(ResidencyPlannerTest, prefers_blocks_to_second_copies_of_large_old_indexe
   expect_copy_counts(2);
   EXPECT_EQ(get_target(100).metadata_copy_count, 1);
   EXPECT_EQ(get_target(38).copy_count, 1);
+}
+
+TEST_F(ResidencyPlannerTest, gives_up_no_block_for_unused_indexes) {
+  for (const bool has_many_tables : {false, true}) {
+    if (has_many_tables) set_many_tables();
+    planner_ = ResidencyPlanner();
+    model_ = PopularityModel();
+    run_traffic(20);
+    const auto previous = plan_;
+    add_index(ColumnId{1}, 0.25);
+    add_index(ColumnId{2}, 0.25);
+    update_plan();
+    for (const auto& [id, table] : previous->tables) {
+      EXPECT_EQ(find_omitted_indexes(id), 0b110) << id.value;
+      for (const auto& [age, size] : std::views::enumerate(*tables_.at(id) | std::views::reverse)) {
+        if (age >= 12) break;
+        EXPECT_GE(get_target(static_cast<int>(age), id).copy_count,
+                  table->find_target(size.lower_bound).copy_count);
+      }
+    }
+  }
+}
+
+TEST_F(ResidencyPlannerTest, holds_an_index_once_it_is_probed) {
+  add_index(ColumnId{1}, 0.02);
+  add_index(ColumnId{2}, 0.02);
+  run_traffic();
+  EXPECT_EQ(find_omitted_indexes(), 0b110);
+  record_probes(ColumnId{2}, 500);
+  update_plan();
+  EXPECT_EQ(find_omitted_indexes(), 0b010);
+  expect_copy_counts(2);
+}
+
+TEST_F(ResidencyPlannerTest, omits_a_large_index_whose_few_probes_save_less_than_blocks) {
+  add_index(ColumnId{1}, 0.25);
+  run_traffic();
+  record_probes(ColumnId{1}, 500);
+  update_plan();
+  EXPECT_EQ(find_omitted_indexes(), 0b10);
+  expect_copy_counts(2);
+}
+
+TEST_F(ResidencyPlannerTest, holds_an_unused_index_if_everything_fits) {
+  set_members(3, 14'000'000'000);
+  add_index(ColumnId{1}, 0.1);
+  run_traffic();
+  EXPECT_EQ(find_omitted_indexes(), 0);
+}
+
+TEST_F(ResidencyPlannerTest, keeps_its_selection_of_indexes_in_a_takeover) {
+  add_index(ColumnId{1}, 0.02);
+  add_index(ColumnId{2}, 0.02);
+  record_probes(ColumnId{2}, 5000);
+  run_traffic();
+  ASSERT_EQ(find_omitted_indexes(), 0b010);
+  take_over();
+  EXPECT_EQ(find_omitted_indexes(), 0b010);
+  EXPECT_TRUE(list_column_sizes(*plan_->tables.at(kTable)).empty());
 }
 
 TEST_F(ResidencyPlannerTest, leaves_most_of_a_small_pool_to_demand_filling) {
