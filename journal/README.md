@@ -52,9 +52,11 @@ its decision, and [the manual](../README.md#documentation) describes the present
 - [The residency plan and its simulation](residency-plan.md)
 - [The loop around the residency planner](plan-control.md)
 - [Resident pieces and their fill](resident-store.md)
+- [The fill's writeback, and a restart's reads](fill-writeback.md)
 - [Packed pages](packed-pages.md)
 - [Residency by group of columns](column-residency.md)
 - [Second copies without a cliff](second-copies.md)
+- [Ranking by saved requests](request-ranking.md)
 - [Warm before visible](staged-data.md)
 - [Failures, slow replicas and moves](failover.md)
 - [Losing a zone in the middle of the job](zone-loss.md)

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -20,6 +21,11 @@ namespace {
 
 /// The file of a derived piece starts with `compute_derived_checksum`.
 constexpr std::size_t kDerivedHeaderSize = sizeof(std::uint64_t);
+
+/// A smaller store leaves its writeback to the kernel: it cannot accumulate many dirty pages.
+constexpr std::uint64_t kMinWritebackCapacity = 1 << 30;
+/// A wait for each smaller file would limit the fill by the disk's latency, not its throughput.
+constexpr std::uint64_t kMinAwaitedWriteSize = 256 << 10;
 
 std::uint64_t compute_derived_checksum(const PieceId& id, std::string_view bytes) {
   return compute_checksum(bytes).value ^ id.fingerprint.value;
@@ -57,6 +63,19 @@ bool is_recoverable(const PieceId& id, std::uint64_t file_size) {
 /// Whether `error_number` describes the state of the process or the kernel, and not of the file.
 bool is_resource_shortage(int error_number) {
   return error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM;
+}
+
+/// Writes a new piece to the disk now. The kernel would collect gigabytes of dirty pages, and then
+/// delay the lookups' reads while it writes them. The wait paces the fill by the disk. It flushes
+/// neither the disk's cache nor the journal. See journal/fill-writeback.md.
+void write_back_piece(const File& file, PieceKind kind, std::uint64_t size, PieceReadMode mode) {
+  // Lookups wait for the load of a staged piece.
+  const bool waits = kind != PieceKind::kStaged && size >= kMinAwaitedWriteSize;
+  sync_file_range(file.get_descriptor(), 0, 0,
+                  SYNC_FILE_RANGE_WRITE | (waits ? SYNC_FILE_RANGE_WAIT_AFTER : 0));
+  // Lookups then bypass these pages, which would displace those of the metadata.
+  if (waits && kind == PieceKind::kPacked && mode == PieceReadMode::kDirect)
+    posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
 }  // namespace
@@ -102,6 +121,8 @@ bool ResidentStore::write_piece(const PieceId& id, std::string_view bytes) {
   errno = 0;
   const File file(path);
   if (file.get_descriptor() >= 0 && file.write(0, header, bytes)) {
+    if (capacity_ >= kMinWritebackCapacity)
+      write_back_piece(file, id.kind, file_size, files_.get_mode());
     index_piece(id, file_size);
     return true;
   }
@@ -171,8 +192,13 @@ std::optional<std::string> ResidentStore::read_file(const StoredPiece& piece, By
   errno = 0;
   const File file = File::open_existing(path, may_block);
   std::optional<std::string> bytes;
-  if (file.get_descriptor() >= 0)
+  if (file.get_descriptor() >= 0) {
+    // A restart reads the directory at the start of each packed piece, and readahead quadruples
+    // that.
+    if (piece.id.kind == PieceKind::kPacked && range.offset == 0)
+      posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
     bytes = file.read(range.offset, range.length, may_block || mode == PieceReadMode::kMemory);
+  }
   if (!bytes && may_block && !is_resource_shortage(errno)) record_loss(piece);
   return bytes;
 }

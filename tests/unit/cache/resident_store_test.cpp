@@ -1,6 +1,10 @@
 #include "cache/resident_store.h"
 
 #include <gtest/gtest.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -92,6 +96,32 @@ TEST_F(ResidentStoreTest, keeps_intact_pieces_during_a_shortage_of_descriptors) 
   EXPECT_EQ(store_->get_shortage_count(), 1);
   EXPECT_TRUE(store_->take_lost_pieces().empty());
   EXPECT_EQ(count_successful_reads(), 4);
+}
+
+TEST_F(ResidentStoreTest, leaves_no_pages_of_a_direct_piece_in_memory_and_reads_none_ahead) {
+  struct statfs file_system{};
+  ASSERT_EQ(statfs(parent_.get_path().c_str(), &file_system), 0);
+  if (file_system.f_type != EXT4_SUPER_MAGIC)
+    GTEST_SKIP() << "other file systems, such as tmpfs and overlayfs, can ignore the advice";
+  constexpr std::size_t kPieceSize = 4 << 20;
+  const auto page_size = static_cast<std::size_t>(getpagesize());
+  const auto count_cached_pages = [&] {
+    const File file = File::open_existing(get_only_file());
+    void* address = mmap(nullptr, kPieceSize, PROT_READ, MAP_SHARED, file.get_descriptor(), 0);
+    std::vector<unsigned char> pages(kPieceSize / page_size);
+    EXPECT_EQ(mincore(address, kPieceSize, pages.data()), 0);
+    munmap(address, kPieceSize);
+    return std::ranges::count_if(pages, [](unsigned char page) { return (page & 1) != 0; });
+  };
+  store_.emplace(directory_, std::uint64_t{1} << 40, PieceReadMode::kDirect);
+  const PieceId id = make_piece_id(make_extent(0, 500), PieceKind::kPacked);
+  ASSERT_TRUE(store_->write_piece(id, std::string(kPieceSize, 'x')));
+  // The kernel drops no dirty page, and may keep a few that are briefly referenced.
+  const auto written_count = count_cached_pages();
+  EXPECT_LT(written_count, kPieceSize / page_size / 2);
+  const StoredPiece piece = store_->list_packed_pieces(id.object).at(0);
+  EXPECT_TRUE(store_->read_piece(piece, {0, 8 * page_size}, true));
+  EXPECT_LE(count_cached_pages(), written_count + 8);
 }
 
 TEST_F(ResidentStoreTest, keeps_all_but_staged_pieces_across_a_restart) {
