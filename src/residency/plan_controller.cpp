@@ -172,6 +172,8 @@ std::optional<UnreadableTables> PlanController::find_unreadable_tables(
 void PlanController::update_plan(const MemberStates& members) {
   static auto& duration_gauge =
       get_gauge("fenceline_plan_duration_seconds", "Time that the last residency plan took");
+  static auto& replicated_gauge = get_gauge("fenceline_plan_replicated_read_fraction",
+                                            "Share of the reads whose data has two planned copies");
   Term& term = *term_;
   const TimePoint now = Clock::now();
   const std::optional<UnreadableTables> unreadable_tables = find_unreadable_tables(members);
@@ -213,6 +215,7 @@ void PlanController::update_plan(const MemberStates& members) {
   term.planning_time = now;
   term.planning_duration = Clock::now() - now;
   duration_gauge.Set(std::chrono::duration<double>(term.planning_duration).count());
+  replicated_gauge.Set(term.planner.get_forecast().replicated_shares.front());
 }
 
 void PlanController::update_handovers(const MemberStates& members) {

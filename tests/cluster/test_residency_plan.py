@@ -90,6 +90,8 @@ def test_cached_fraction_follows_the_loss_and_return_of_a_replica(start_cluster)
     create_lines(cluster)
     wait_until_resident(cluster)
     assert get_metric(cluster, "replica-2", "fenceline_fill_held_bytes") > 4 << 20
+    fraction = "fenceline_plan_replicated_read_fraction"
+    wait_until(lambda: get_metric(cluster, "candidate-1", fraction) > 0.99)
     cluster.send_signal("replica-2")
     wait_until(lambda: set(list_cached_fractions(cluster)) == {0.5})
     cluster.start_node("replica-2")
