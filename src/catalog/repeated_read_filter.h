@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 
@@ -13,7 +12,8 @@ namespace fenceline {
 /// journal/request-ranking.md. Deterministic; not thread-safe.
 class RepeatedReadFilter {
  public:
-  /// The filter forgets all reads after this many distinct ones.
+  /// At this many distinct reads, the filter forgets those that were not repeated since it last
+  /// did.
   static constexpr std::size_t kMaxReadCount = 28'000;
 
   /// Records a read, and returns whether it counts. `partition_hash` identifies a partition and a
@@ -22,9 +22,11 @@ class RepeatedReadFilter {
                    std::uint64_t partition_bytes);
 
  private:
-  /// Combinations of both hashes.
-  absl::flat_hash_set<std::uint64_t> reads_;
-  /// The number of `reads_` for each `partition_hash`.
+  void start_generation();
+
+  /// By a combination of both hashes: the reads in this generation, up to 2.
+  absl::flat_hash_map<std::uint64_t, std::uint8_t> read_counts_;
+  /// By `partition_hash`: the distinct reads in this generation.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> distinct_counts_;
 };
 

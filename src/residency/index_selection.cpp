@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "residency/disk_space.h"
 #include "residency/read_priority.h"
 
 namespace fenceline {
@@ -18,7 +19,8 @@ constexpr double kHeldIndexFactor = 2;
 struct RankedIndex {
   TableDraft* table = nullptr;
   IndexCandidate candidate;
-  double stored_bytes = 0;
+  /// The disk space of one copy.
+  double bytes = 0;
   /// Includes the second copies, which an index has together with its partition.
   double planned_bytes = 0;
   double read_density = 0;
@@ -37,10 +39,18 @@ std::vector<RankedIndex> list_indexes(PlanDraft& draft, std::span<const PlannerM
     double table_share = 0;
     for (const auto& [partition, size] : std::views::zip(table.partitions, *table.layout)) {
       table_share += partition.read_share;
+      const auto estimate_bytes = [&](ColumnMask held_indexes) -> double {
+        return estimate_metadata_bytes(size, table.ranges.size(), ~held_indexes);
+      };
+      // The index of a column can have several entries: its own segments, and the merged ones.
+      ColumnMask visited_columns = 0;
       for (const IndexSize& index : size.indexes) {
-        RankedIndex& ranked = table_indexes[get_column_bit(index.column)];
-        const auto bytes = static_cast<double>(index.bytes);
-        ranked.stored_bytes += bytes;
+        const ColumnMask column = get_column_bit(index.column);
+        if (is_subset(column, visited_columns)) continue;
+        visited_columns |= column;
+        const double bytes = std::max(estimate_bytes(column) - estimate_bytes(0), 0.0);
+        RankedIndex& ranked = table_indexes[column];
+        ranked.bytes += bytes;
         ranked.planned_bytes +=
             can_replicate(partition.narrow_priority, members) ? 2 * bytes : bytes;
       }
@@ -80,25 +90,21 @@ void select_indexes(PlanDraft& draft, const IndexUsage& usage,
   if (!usage.has_enough_samples() || capacity_bytes == 0) return;
   std::vector<RankedIndex> indexes = list_indexes(draft, members);
   // The manifests, the tables with a retained plan, and the indexes that are selected so far.
-  double required_bytes = 0;
+  double required_bytes = sum_retained_bytes(members);
   double block_bytes = 0;
   for (TableDraft& table : draft.tables) {
     table.omitted_indexes = 0;
-    if (table.retained_plan) {
-      required_bytes += table.loads[0].bytes + table.loads[1].bytes;
-      continue;
-    }
-    for (const auto& [partition, size] : std::views::zip(table.partitions, *table.layout)) {
-      required_bytes += partition.metadata_bytes;
+    if (table.retained_plan) continue;
+    for (const PartitionSize& size : *table.layout) {
+      required_bytes += estimate_metadata_bytes(size, table.ranges.size(), kAllColumns);
       block_bytes += static_cast<double>(size.block_bytes);
     }
   }
   const std::vector<double> shares = usage.estimate_probe_shares(
       indexes | std::views::transform(&RankedIndex::candidate) | std::ranges::to<std::vector>());
   for (auto&& [index, share] : std::views::zip(indexes, shares)) {
-    required_bytes -= index.stored_bytes;
     index.read_density = kRequestsPerProbe * (index.candidate.is_held ? kHeldIndexFactor : 1) *
-                         share * block_bytes / (index.stored_bytes + 1);
+                         share * block_bytes / (index.bytes + 1);
   }
   std::ranges::stable_sort(indexes, std::greater(), &RankedIndex::read_density);
   const std::vector<double> preceding_bytes = sum_preceding_bytes(draft, members);

@@ -48,6 +48,19 @@ void record_moving_ranges(std::size_t count) {
   gauge.Set(static_cast<double>(count));
 }
 
+std::vector<PlannerMember> list_planner_members(const MemberStates& states,
+                                                std::span<const TableId> unreadable_tables) {
+  std::vector<PlannerMember> members;
+  for (const auto& state : states | std::views::values) {
+    PlannerMember& member = members.emplace_back(state->member);
+    for (const TableId id : unreadable_tables) {
+      if (const auto progress = state->tables.find(id); progress != state->tables.end())
+        member.retained_bytes += progress->second->expected_size;
+    }
+  }
+  return members;
+}
+
 void record_omitted_indexes(const ResidencyPlan& plan) {
   static auto& gauge = get_gauge("fenceline_plan_omitted_indexes",
                                  "Indexes that are read too rarely to be resident");
@@ -150,17 +163,11 @@ Task<> PlanController::start_term() {
   if (!plan->tables.empty()) install_plan(std::move(plan));
 }
 
-std::optional<UnreadableTables> PlanController::find_unreadable_tables(
-    const MemberStates& members) const {
+std::optional<std::vector<TableId>> PlanController::find_unreadable_tables() const {
   if (!layout_tracker_.is_current()) return std::nullopt;
-  UnreadableTables tables;
+  std::vector<TableId> tables;
   for (const TableId id : layout_tracker_.get_unreadable_tables()) {
-    if (!term_->plan->tables.contains(id)) continue;
-    double& bytes = tables[id];
-    for (const auto& state : members | std::views::values) {
-      if (const auto progress = state->tables.find(id); progress != state->tables.end())
-        bytes += static_cast<double>(progress->second->expected_size);
-    }
+    if (term_->plan->tables.contains(id)) tables.push_back(id);
   }
   const double max_count = kMaxUnreadableShare * static_cast<double>(term_->plan->tables.size());
   if (static_cast<double>(tables.size()) > std::max(max_count, 1.0) &&
@@ -176,7 +183,7 @@ void PlanController::update_plan(const MemberStates& members) {
                                             "Share of the reads whose data has two planned copies");
   Term& term = *term_;
   const TimePoint now = Clock::now();
-  const std::optional<UnreadableTables> unreadable_tables = find_unreadable_tables(members);
+  const std::optional<std::vector<TableId>> unreadable_tables = find_unreadable_tables();
   if (!unreadable_tables || now < term.start_time + kFirstPlanDelay) return;
   const std::shared_ptr<const TableLayouts>& layouts = layout_tracker_.get_layouts();
   // A table that has become readable has no read counts, and would lose its copies.
@@ -184,14 +191,13 @@ void PlanController::update_plan(const MemberStates& members) {
         return layouts->contains(id);
       })) {
     term.popularity.seed_from_plan(*layouts, *term.plan);
-    term.unseeded_tables = *unreadable_tables | std::views::keys | std::ranges::to<std::vector>();
+    term.unseeded_tables = unreadable_tables;
   }
   const std::vector<PartitionReadCount> counts = publisher_.take_read_counts();
   term.popularity.record_reads(*layouts, counts, now);
   term.has_new_reads |= !counts.empty();
 
-  std::vector<PlannerMember> owners;
-  for (const auto& state : members | std::views::values) owners.push_back(state->member);
+  std::vector<PlannerMember> owners = list_planner_members(members, *unreadable_tables);
   Duration interval = term.has_new_reads ? kTrafficPlanInterval : kIdlePlanInterval;
   if (layouts != term.planned_layouts || owners != term.planned_members || term.has_new_samples) {
     interval = {};

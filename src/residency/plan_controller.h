@@ -83,8 +83,9 @@ class PlanController {
   Task<> run_saves();
 
   Task<> start_term();
-  /// Returns nothing while too little is measured for a plan.
-  std::optional<UnreadableTables> find_unreadable_tables(const MemberStates& members) const;
+  /// Returns the planned tables without a layout, or nothing while too little is measured for a
+  /// plan.
+  std::optional<std::vector<TableId>> find_unreadable_tables() const;
   void update_plan(const MemberStates& members);
   void update_handovers(const MemberStates& members);
   void install_plan(std::shared_ptr<const ResidencyPlan> plan);

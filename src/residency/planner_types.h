@@ -25,6 +25,8 @@ struct PlannerMember {
   bool is_draining = false;
   /// Set by the planner during its grace period: it keeps its ranges, but gets no further ones.
   bool is_absent = false;
+  /// The disk space of its part of the tables that have no layout, as it reports it.
+  std::uint64_t retained_bytes = 0;
 
   friend bool operator==(const PlannerMember&, const PlannerMember&) = default;
 };
@@ -32,6 +34,12 @@ struct PlannerMember {
 inline double sum_capacities(std::span<const PlannerMember> members) {
   double bytes = 0;
   for (const PlannerMember& member : members) bytes += static_cast<double>(member.capacity_bytes);
+  return bytes;
+}
+
+inline double sum_retained_bytes(std::span<const PlannerMember> members) {
+  double bytes = 0;
+  for (const PlannerMember& member : members) bytes += static_cast<double>(member.retained_bytes);
   return bytes;
 }
 
@@ -117,8 +125,8 @@ struct TableDraft {
   std::vector<ColumnSize> column_sizes;
   /// See omitted_indexes.h.
   ColumnMask omitted_indexes = 0;
-  /// Set if the table has no layout. It then has no `partitions`, and keeps this plan and its
-  /// `loads`. Only an owner that is no longer a member is replaced.
+  /// Set if the table has no layout. It then has no `partitions`, and keeps this plan. Only an
+  /// owner that is no longer a member is replaced.
   std::shared_ptr<const TablePlan> retained_plan;
 };
 

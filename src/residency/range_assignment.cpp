@@ -111,7 +111,7 @@ class Assignment {
   }
 
   void add_slots() {
-    double total_bytes = 1;
+    double total_bytes = 1 + sum_retained_bytes(members_);
     std::size_t range_count = 0;
     for (const TableDraft& table : tables_) {
       for (const OwnerLoad& load : table.loads) total_bytes += load.bytes;
@@ -119,6 +119,8 @@ class Assignment {
     }
     slots_.reserve(range_count * owner_count_);
     const auto member_count = static_cast<double>(members_.size());
+    for (auto&& [state, member] : std::views::zip(states_, members_))
+      state.load.bytes = static_cast<double>(member.retained_bytes) / total_bytes * member_count;
     for (const TableDraft& table : tables_) {
       for (const auto& [range, share] : std::views::zip(table.ranges, table.range_shares)) {
         for (std::size_t copy = 0; copy < owner_count_; ++copy) {

@@ -4,9 +4,9 @@
 #include <cmath>
 #include <ranges>
 
-#include "cache/piece_id.h"
 #include "common/assertion.h"
 #include "residency/column_selection.h"
+#include "residency/disk_space.h"
 #include "residency/index_selection.h"
 #include "residency/omitted_indexes.h"
 #include "residency/range_assignment.h"
@@ -16,9 +16,8 @@
 namespace fenceline {
 namespace {
 
-/// The usual sizes of a row group and an index page. Two ranges hold the one at their boundary.
+/// The usual size of a row group. Two ranges hold the one at their boundary.
 constexpr std::uint64_t kRowGroupBytes = 28'000;
-constexpr std::uint64_t kIndexPageBytes = 8'000;
 constexpr std::size_t kMaxSampledPartitionCount = 16;
 /// In each partition, because the samples of partitions with the same keys coincide.
 constexpr double kSampleCountPerRange = 16;
@@ -33,30 +32,8 @@ constexpr Duration kForecastIntervalPerPartition = std::chrono::microseconds(60)
 constexpr double kMinMeasuredPoolShare = 0.35;
 constexpr std::uint64_t kMinMeasuredPartitionBytes = 64 << 10;
 
-float estimate_disk_bytes(std::uint64_t bytes, std::size_t file_count) {
-  return static_cast<float>(compute_allocated_size((bytes + file_count - 1) / file_count) *
-                            file_count);
-}
-
-/// Each range has a file for its manifest sections, and one for its pages of each index segment.
-float estimate_metadata_bytes(const PartitionSize& size, std::size_t range_count,
-                              ColumnMask omitted_indexes) {
-  std::uint64_t bytes = size.metadata_bytes;
-  std::uint64_t segment_count = 0;
-  for (const IndexSize& index : size.indexes) {
-    if (is_subset(get_column_bit(index.column), omitted_indexes)) {
-      bytes -= std::min(bytes, index.bytes);
-    } else {
-      segment_count += index.segment_count;
-    }
-  }
-  const std::uint64_t duplicate_bytes = (range_count - 1) * segment_count * kIndexPageBytes;
-  return estimate_disk_bytes(bytes + std::min(bytes, duplicate_bytes),
-                             range_count * (segment_count + 1));
-}
-
-void subtract_omitted_indexes(TableDraft& table) {
-  if (table.omitted_indexes == 0) return;
+void set_metadata_bytes(TableDraft& table) {
+  if (table.retained_plan) return;
   for (auto&& [partition, size] : std::views::zip(table.partitions, *table.layout))
     partition.metadata_bytes =
         estimate_metadata_bytes(size, table.ranges.size(), table.omitted_indexes);
@@ -171,14 +148,14 @@ std::vector<OwnedRange> ResidencyPlanner::list_remaining_ranges(TableId id) cons
   return ranges;
 }
 
-void ResidencyPlanner::add_unreadable_tables(const UnreadableTables& tables,
+void ResidencyPlanner::add_unreadable_tables(std::span<const TableId> tables,
                                              PlanDraft& draft) const {
-  for (const auto& [id, bytes] : tables) {
+  for (const TableId id : tables) {
     TableDraft table{.id = id, .ranges = list_remaining_ranges(id)};
     table.range_shares = compute_range_shares(table.ranges, nullptr);
     table.retained_plan = plan_->get_table_plan(id);
-    // The division among the copies is unknown. A second owner without a load would be replaced.
-    table.loads.fill({std::max(bytes, 1.0) / kMaxCopyCount});
+    // A second owner without a load would be replaced.
+    table.loads.fill({.bytes = 1});
     draft.tables.push_back(std::move(table));
   }
 }
@@ -221,7 +198,6 @@ PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
       const float read_share = read_shares[draft.partitions.size()];
       draft.partitions.push_back({
           .block_bytes = estimate_bytes(packed_fraction),
-          .metadata_bytes = estimate_metadata_bytes(size, plan->ranges.size(), 0),
           .read_share = read_share,
           .table_index = static_cast<std::uint32_t>(draft.tables.size()),
           .previous_copy_count = target->copy_count,
@@ -270,7 +246,7 @@ std::vector<TableId> ResidencyPlanner::list_unmeasured_tables(const TableLayouts
 PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
                                            const PopularityModel& popularity,
                                            std::span<const PlannerMember> members, TimePoint now,
-                                           const UnreadableTables& unreadable_tables) {
+                                           std::span<const TableId> unreadable_tables) {
   // An erased key must leave the plan also while no replica can take part in a new one.
   const auto keep_owners = [this] {
     for (const auto& [id, keys] : std::exchange(removed_split_keys_, {})) {
@@ -294,7 +270,7 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
   add_unreadable_tables(unreadable_tables, draft);
   removed_split_keys_.clear();
   select_indexes(draft, popularity.get_index_usage(), owners, options_);
-  for (TableDraft& table : draft.tables) subtract_omitted_indexes(table);
+  for (TableDraft& table : draft.tables) set_metadata_bytes(table);
   TargetSelection selection(draft, owners, options_);
   if (now >= next_forecast_time_) {
     forecast_ = selection.forecast_capacities();

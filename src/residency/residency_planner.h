@@ -53,10 +53,11 @@ class ResidencyPlanner {
 
   /// `members` are the replicas that are connected now. Without any that is not draining, the plan
   /// stays unchanged until the grace period of the others ends, and then uses the draining ones.
-  /// Each of `unreadable_tables` keeps its ranges, its targets and its space.
+  /// `unreadable_tables` exist but are not in `tables`. Each keeps its ranges and its targets, and
+  /// `PlannerMember::retained_bytes` reserves their space.
   PlanningResult make_plan(const TableLayouts& tables, const PopularityModel& popularity,
                            std::span<const PlannerMember> members, TimePoint now,
-                           const UnreadableTables& unreadable_tables = {});
+                           std::span<const TableId> unreadable_tables = {});
   /// As of a recent plan: with a million partitions, it is renewed once a minute.
   const CapacityForecast& get_forecast() const { return forecast_; }
 
@@ -85,11 +86,11 @@ class ResidencyPlanner {
     std::optional<SamplingState> state;
   };
 
-  /// Returns a draft with the ranges of `plan_`, priorities, and no copies.
+  /// Returns a draft with the ranges of `plan_`, priorities, and no copies or metadata.
   PlanDraft make_draft(const TableLayouts& tables, const PopularityModel& popularity) const;
   /// Returns the table's ranges in `plan_`, without those of `remove_split_keys`.
   std::vector<OwnedRange> list_remaining_ranges(TableId id) const;
-  void add_unreadable_tables(const UnreadableTables& tables, PlanDraft& draft) const;
+  void add_unreadable_tables(std::span<const TableId> tables, PlanDraft& draft) const;
   std::vector<TableId> list_unmeasured_tables(const TableLayouts& tables, double capacity_bytes);
   /// Returns `connected` and the members in their grace period, except those that drain, sorted by
   /// ID.

@@ -45,7 +45,4 @@ inline double sum_bytes(const TableLayout& layout) {
 /// The tables that have a primary key. No layout is null.
 using TableLayouts = std::map<TableId, std::shared_ptr<const TableLayout>>;
 
-/// The planned tables that exist but have no layout, with the disk space of all their copies.
-using UnreadableTables = std::map<TableId, double>;
-
 }  // namespace fenceline

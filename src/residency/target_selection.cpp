@@ -36,7 +36,8 @@ TargetSelection::TargetSelection(PlanDraft& draft, std::span<const PlannerMember
     : draft_(draft),
       members_(members),
       options_(options),
-      capacity_bytes_(sum_capacities(members)) {
+      capacity_bytes_(sum_capacities(members)),
+      retained_bytes_(sum_retained_bytes(members)) {
   for (const PlannerMember& member : members) {
     if (member.capacity_bytes > 0 && max_copy_count_ < kMaxCopyCount) ++max_copy_count_;
   }
@@ -44,7 +45,6 @@ TargetSelection::TargetSelection(PlanDraft& draft, std::span<const PlannerMember
   std::vector<std::uint64_t> sort_keys;
   sort_keys.reserve(draft.partitions.size());
   for (std::uint64_t index = 0; const TableDraft& table : draft.tables) {
-    if (table.retained_plan) retained_bytes_ += table.loads[0].bytes + table.loads[1].bytes;
     std::uint64_t age = table.partitions.size();
     for (const PartitionDraft& partition : table.partitions) {
       const std::uint64_t key = std::min<std::uint64_t>(--age, 0xffffff) << 32 | index++ << 1;
@@ -94,6 +94,9 @@ void TargetSelection::select_for_pool() {
 
 void TargetSelection::select_for_owners() {
   owner_shares_.assign(draft_.tables.size(), {});
+  member_bytes_.clear();
+  for (const PlannerMember& member : members_)
+    member_bytes_.push_back(static_cast<double>(member.retained_bytes));
   for (auto&& [table, copies] : std::views::zip(draft_.tables, owner_shares_)) {
     for (const auto& [range, share] : std::views::zip(table.ranges, table.range_shares)) {
       for (auto&& [owner, shares] : std::views::zip(range.owners, copies)) {
@@ -104,18 +107,7 @@ void TargetSelection::select_for_owners() {
       }
     }
   }
-  reserve_retained_tables();
   select_copies();
-}
-
-void TargetSelection::reserve_retained_tables() {
-  member_bytes_.assign(members_.size(), 0);
-  for (const auto& [table, copies] : std::views::zip(draft_.tables, owner_shares_)) {
-    if (!table.retained_plan) continue;
-    for (const auto& [load, owners] : std::views::zip(table.loads, copies)) {
-      for (const auto& [index, share] : owners) member_bytes_[index] += share * load.bytes;
-    }
-  }
 }
 
 void TargetSelection::select_copies() {

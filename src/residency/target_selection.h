@@ -61,8 +61,6 @@ class TargetSelection {
   };
 
   void select_copies();
-  /// Starts `member_bytes_` with the tables that have a `retained_plan`.
-  void reserve_retained_tables();
   /// Returns the priority at which single copies would fill the pool.
   int find_marginal_priority() const;
   /// `single_bytes` are those of all metadata and of one copy of `groups`.
@@ -81,12 +79,12 @@ class TargetSelection {
   std::span<const PlannerMember> members_;
   const PlannerOptions& options_;
   double capacity_bytes_ = 0;
+  /// Of the tables with a `retained_plan`. `planned_bytes_` includes it.
+  double retained_bytes_ = 0;
   std::size_t max_copy_count_ = 0;
   /// By descending priority, then by ascending age. `popular_` is a prefix.
   std::vector<ColumnGroup> order_;
   ColumnGroups popular_;
-  /// Of the tables with a `retained_plan`. `planned_bytes_` includes it.
-  double retained_bytes_ = 0;
   double planned_bytes_ = 0;
   /// Indexed by table and copy. Empty while only the pool's capacity is a limit.
   std::vector<std::array<std::vector<MemberShare>, kMaxCopyCount>> owner_shares_;

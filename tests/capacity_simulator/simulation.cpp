@@ -18,6 +18,9 @@ namespace {
 /// The interval of quota updates.
 constexpr Duration kStep = std::chrono::milliseconds(100);
 constexpr std::size_t kSamplingPeriod = 16;
+/// The period of a replica's ReadSampler at 450 queries/s, which decides how many repetitions its
+/// RepeatedReadFilter sees. It divides `kSamplingPeriod`.
+constexpr std::size_t kFilterPeriod = 2;
 constexpr int kDashboardAccountCount = 3;
 
 // A GET takes a log-normal time with a median of 30 ms and a p99 of 100 ms, plus its transfer.
@@ -159,24 +162,26 @@ void Simulation::run_scans() {
 
 void Simulation::sample_lookup(const Lookup& lookup) {
   const Table& table = pool_.get_table(lookup.table_index);
-  if (lookup.uses_index) ++probe_counts_[lookup.table_index];
+  const bool is_sampled = lookup_count_ % kSamplingPeriod == 0;
+  if (is_sampled && lookup.uses_index) ++probe_counts_[lookup.table_index];
   std::deque<Replica>& replicas = pool_.get_replicas();
   RepeatedReadFilter& filter =
-      replicas[lookup_count_ / kSamplingPeriod % replicas.size()].read_filter;
+      replicas[lookup_count_ / kFilterPeriod % replicas.size()].read_filter;
   const std::size_t kind = lookup.is_narrow() ? 1 : 0;
   for (std::size_t age = lookup.first_age; age < lookup.first_age + lookup.month_count; ++age) {
     const std::uint64_t partition = lookup.table_index << 32 | (table.end_month - age) << 1 | kind;
-    if (configuration_.ranks_by_reads ||
+    const bool is_counted =
+        configuration_.ranks_by_reads ||
         filter.record_read(partition, std::bit_cast<std::uint64_t>(lookup.key_fraction),
-                           static_cast<std::uint64_t>(table.block_bytes)))
-      ++sample_counts_[lookup.table_index][age][kind];
+                           static_cast<std::uint64_t>(table.block_bytes));
+    if (is_sampled && is_counted) ++sample_counts_[lookup.table_index][age][kind];
   }
 }
 
 std::optional<double> Simulation::run_lookup(const Lookup& lookup, TimePoint now) {
   const Table& table = pool_.get_table(lookup.table_index);
   const std::size_t range_index = table.find_range(lookup.key_fraction);
-  if (++lookup_count_ % kSamplingPeriod == 0) sample_lookup(lookup);
+  if (++lookup_count_ % kFilterPeriod == 0) sample_lookup(lookup);
   Unit first_unit = table.manifest_bytes > 0 ? Unit::kManifest : Unit::kRowGroup;
   if (lookup.uses_index && table.index_bytes > 0) first_unit = Unit::kIndexPage;
   double latency = 0;

@@ -198,11 +198,11 @@ TEST_F(DiskCacheTest, admits_metadata_and_repeated_row_groups_when_full) {
   EXPECT_TRUE(read_object(manifest));
 }
 
-TEST_F(DiskCacheTest, resumes_after_write_failure) {
+TEST_F(DiskCacheTest, replaces_a_segment_that_cannot_be_opened) {
   std::filesystem::create_directories(directory_ / "0.segment");
   open_cache();
   write_objects(0, 10);
-  EXPECT_EQ(count_hits(0, 10), 9);
+  EXPECT_EQ(count_hits(0, 10), 10);
 }
 
 TEST_F(DiskCacheTest, only_misses_if_directory_is_unusable) {

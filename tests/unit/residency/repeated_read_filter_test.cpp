@@ -26,12 +26,13 @@ TEST(RepeatedReadFilter, counts_repetitions_once_the_keys_cover_much_of_the_part
   }
 }
 
-TEST(RepeatedReadFilter, forgets_a_read_after_many_others) {
+TEST(RepeatedReadFilter, forgets_only_the_unrepeated_reads_after_many_others) {
   RepeatedReadFilter filter;
-  filter.record_read(0, 0, kPartitionBytes);
+  for (const std::uint64_t key : {0, 1, 1}) filter.record_read(0, key, kPartitionBytes);
   for (std::uint64_t key = 0; key < RepeatedReadFilter::kMaxReadCount; ++key)
     filter.record_read(1, key, kPartitionBytes);
   EXPECT_TRUE(filter.record_read(0, 0, kPartitionBytes));
+  EXPECT_FALSE(filter.record_read(0, 1, kPartitionBytes));
 }
 
 }  // namespace

@@ -181,7 +181,7 @@ class ResidencyPlannerTest : public testing::Test {
   void SetUp() override { set_members(40); }
 
   TableLayouts tables_ = {{kTable, make_monthly_layout(130'000'000)}};
-  UnreadableTables unreadable_tables_;
+  std::vector<TableId> unreadable_tables_;
   std::vector<PlannerMember> members_;
   PopularityModel model_;
   ResidencyPlanner planner_;
@@ -551,12 +551,15 @@ TEST_F(ResidencyPlannerTest, keeps_the_plan_and_the_space_of_unreadable_tables) 
   const auto previous = plan_;
   const TableLayouts all_tables = tables_;
   const double planned_bytes = sum_planned_bytes();
-  visit_owners([&](TableId id, const EncodedKey&, MemberId, double bytes) {
-    if (id.value % 2 == 1) unreadable_tables_[id] += bytes;
+  visit_owners([&](TableId id, const EncodedKey&, MemberId owner, double bytes) {
+    if (id.value % 2 == 1)
+      std::ranges::find(members_, owner, &PlannerMember::id)->retained_bytes +=
+          static_cast<std::uint64_t>(bytes);
   });
-  for (const TableId id : unreadable_tables_ | std::views::keys) tables_.erase(id);
+  for (std::uint64_t id = 1; id <= all_tables.size(); id += 2)
+    tables_.erase(unreadable_tables_.emplace_back(id));
   take_over();
-  for (const TableId id : unreadable_tables_ | std::views::keys)
+  for (const TableId id : unreadable_tables_)
     EXPECT_EQ(plan_->get_table_plan(id), previous->tables.at(id)) << id.value;
   tables_ = all_tables;
   EXPECT_NEAR(sum_planned_bytes() / planned_bytes, 1, 0.05);
@@ -566,7 +569,7 @@ TEST_F(ResidencyPlannerTest, keeps_the_plan_and_the_space_of_unreadable_tables) 
 TEST_F(ResidencyPlannerTest, replaces_only_the_draining_owner_of_an_unreadable_table) {
   run_traffic();
   const TablePlan previous = *plan_->tables.at(kTable);
-  unreadable_tables_[kTable] = sum_planned_bytes();
+  unreadable_tables_ = {kTable};
   tables_.clear();
   members_.back().is_draining = true;
   take_over();
