@@ -48,6 +48,7 @@ planned no table at all ([A116](bugs/bug-A116-takeover-empties-plan.md)).
 
 Priorities are relative to the mean of the measured tables. So the first plan still waits for up to 60 s if more than 1/16 of
 the planned tables are unreadable, and the popularity is seeded from the plan again when one becomes readable.
+While such tables take over 1/16 of the pool, no range is split or moved for balance: with half of the pool unreadable, that moved 4.8% of the planned bytes.
 A standby that has received a plan measures the tables as the primary does, so a takeover reads only those of the last half second.
 
 With 9,000 tables, 110,000 partitions and three replicas, on a busy machine (one run): a plan took 37 ms

@@ -20,6 +20,7 @@ constexpr double kUtilizationTolerance = 0.04;
 constexpr double kMinBalancedUtilization = 0.002;
 /// A member above this cannot hold its ranges, so moving them is exempt from the limit.
 constexpr double kOverloadedUtilization = 1.5;
+constexpr double kMaxBalancedRetainedShare = 1.0 / 16;
 constexpr int kMaxPassCount = 4;
 constexpr std::size_t kNoMember = std::numeric_limits<std::size_t>::max();
 
@@ -117,6 +118,7 @@ class Assignment {
       for (const OwnerLoad& load : table.loads) total_bytes += load.bytes;
       range_count += table.ranges.size();
     }
+    const bool can_balance = can_balance_members(members_);
     slots_.reserve(range_count * owner_count_);
     const auto member_count = static_cast<double>(members_.size());
     for (auto&& [state, member] : std::views::zip(states_, members_))
@@ -130,7 +132,7 @@ class Assignment {
                             {load.bytes * share / total_bytes * member_count,
                              load.read_share * share * member_count},
                             copy == 0 && !table.is_split ? load.bytes * share : 0,
-                            table.retained_plan == nullptr});
+                            can_balance && !table.retained_plan});
         }
         keep_owners(range, std::span(slots_).last(owner_count_));
       }
@@ -263,6 +265,10 @@ class Assignment {
 };
 
 }  // namespace
+
+bool can_balance_members(std::span<const PlannerMember> members) {
+  return sum_retained_bytes(members) <= kMaxBalancedRetainedShare * sum_capacities(members);
+}
 
 double assign_owners(std::span<TableDraft> tables, std::span<const PlannerMember> members,
                      double move_limit_bytes) {

@@ -6,6 +6,10 @@
 
 namespace fenceline {
 
+/// False while the tables without a layout take over 1/16 of the pool. Their reads are unknown, so
+/// balancing or splitting would move data for loads that are wrong.
+bool can_balance_members(std::span<const PlannerMember> members);
+
 /// Gives each range of `tables` its owners among `members`, which are sorted by ID: two if there
 /// are two members, and in different zones if there are two zones. Keeps the present owners, except
 /// to balance the bytes and the reads in proportion to the members' capacities. The second owner

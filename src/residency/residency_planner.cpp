@@ -152,7 +152,6 @@ void ResidencyPlanner::add_unreadable_tables(std::span<const TableId> tables,
                                              PlanDraft& draft) const {
   for (const TableId id : tables) {
     TableDraft table{.id = id, .ranges = list_remaining_ranges(id)};
-    table.range_shares = compute_range_shares(table.ranges, nullptr);
     table.retained_plan = plan_->get_table_plan(id);
     // A second owner without a load would be replaced.
     table.loads.fill({.bytes = 1});
@@ -278,9 +277,7 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
   }
   selection.select_for_pool();
   std::vector<KeySampleRequest> requests;
-  for (TableDraft& table : draft.tables) {
-    if (!table.retained_plan) update_ranges(table, owners, requests);
-  }
+  for (TableDraft& table : draft.tables) update_ranges(table, owners, requests);
   using Seconds = std::chrono::duration<double>;
   const double move_rate = options_.moved_bytes_per_second;
   move_end_time_ = std::max(move_end_time_, now);
@@ -321,6 +318,7 @@ void ResidencyPlanner::update_ranges(TableDraft& table, std::span<const PlannerM
   SampledKeys* keys = entry == sampled_keys_.end() ? nullptr : &entry->second;
   table.range_shares =
       compute_range_shares(table.ranges, keys != nullptr ? &keys->distribution : nullptr);
+  if (table.retained_plan || !can_balance_members(members)) return;
   const double max_share = compute_max_range_share(table, members);
   merge_smallest_ranges(table, max_share);
   if (max_share >= 1) return;

@@ -96,14 +96,15 @@ TEST(CapacitySimulation, keeps_second_copies_beside_a_dashboard_or_unused_indexe
   }
 }
 
-TEST(CapacitySimulation, moves_ranges_to_joining_replicas_without_further_misses) {
+void check_join(bool ranks_by_reads, int interval_count) {
   Configuration configuration = make_reduced_configuration();
   configuration.replica_count = 9;
   configuration.spare_replica_count = 3;
+  configuration.ranks_by_reads = ranks_by_reads;
   Simulation simulation(configuration);
   const double normal_request_count = warm_up(simulation).get_requests_per_query();
   for (Replica& replica : simulation.get_pool().get_replicas()) replica.is_alive = true;
-  for (int interval = 0; interval < 15; ++interval) {
+  for (int interval = 0; interval < interval_count; ++interval) {
     const Statistics statistics = simulation.run_for(10s);
     EXPECT_EQ(statistics.refused_count, 0);
     EXPECT_LT(statistics.get_requests_per_query(), 1.2 * normal_request_count);
@@ -111,6 +112,13 @@ TEST(CapacitySimulation, moves_ranges_to_joining_replicas_without_further_misses
   EXPECT_GT(simulation.get_pool().get_replicas().back().scheduler.get_used_size(),
             configuration.disk_bytes / 3);
   EXPECT_EQ(count_moving_ranges(simulation.get_plan()), 0);
+}
+
+/// A move that ends after the others waits behind the fill of the larger plan, for up to 150 s. The
+/// sampled reads decide whether there is one.
+TEST(CapacitySimulation, moves_ranges_to_joining_replicas_without_further_misses) {
+  check_join(/*ranks_by_reads=*/true, 15);
+  check_join(/*ranks_by_reads=*/false, 24);
 }
 
 }  // namespace

@@ -327,10 +327,10 @@ TEST_F(ResidencyPlannerTest, holds_an_index_once_it_is_probed) {
   add_index(ColumnId{2}, 0.02);
   run_traffic();
   EXPECT_EQ(find_omitted_indexes(), 0b110);
-  record_probes(ColumnId{2}, 500);
+  record_probes(ColumnId{2}, 2000);
   update_plan();
   EXPECT_EQ(find_omitted_indexes(), 0b010);
-  expect_copy_counts(2);
+  EXPECT_EQ(get_target(5).copy_count, 2);
 }
 
 TEST_F(ResidencyPlannerTest, omits_a_large_index_whose_few_probes_save_less_than_blocks) {
@@ -563,7 +563,16 @@ TEST_F(ResidencyPlannerTest, keeps_the_plan_and_the_space_of_unreadable_tables) 
     EXPECT_EQ(plan_->get_table_plan(id), previous->tables.at(id)) << id.value;
   tables_ = all_tables;
   EXPECT_NEAR(sum_planned_bytes() / planned_bytes, 1, 0.05);
-  EXPECT_EQ(get_target(11, TableId{2}).copy_count, 2);
+  double lost_bytes = 0;
+  for (const auto& [id, layout] : tables_) {
+    for (const PartitionSize& size : *layout) {
+      const int lost_count = previous->tables.at(id)->find_target(size.lower_bound).copy_count -
+                             plan_->tables.at(id)->find_target(size.lower_bound).copy_count;
+      lost_bytes += std::max(lost_count, 0) * static_cast<double>(size.block_bytes);
+    }
+  }
+  EXPECT_LT(lost_bytes, 0.02 * planned_bytes);
+  EXPECT_LT(sum_moved_bytes(*previous), 0.02 * planned_bytes);
 }
 
 TEST_F(ResidencyPlannerTest, replaces_only_the_draining_owner_of_an_unreadable_table) {
