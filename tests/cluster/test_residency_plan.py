@@ -73,6 +73,7 @@ def test_repeated_lookups_of_one_account_leave_the_second_copies(start_cluster):
         writer.execute(f"CREATE TABLE {table} (id integer PRIMARY KEY)")
         writer.execute(f"INSERT INTO {table} VALUES (1)")
         wait_until(lambda table=table: is_planned_after_lookups(table))
+        writer.execute(f"DROP TABLE {table}")
     assert 3 in list_replicated_months(cluster)
 
 

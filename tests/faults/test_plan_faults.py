@@ -75,6 +75,7 @@ def create_planned_lines(cluster):
         objects = s3.list_objects_v2(Bucket=BUCKET)["Contents"]
         return {entry["Key"] for entry in objects if entry["Key"].endswith(".table")}
 
+    cluster.store.set_listing_delay(0)
     other_keys = list_version_keys()
     create_lines(cluster)
     make_popular(cluster, OLD_MONTH)
