@@ -1,5 +1,8 @@
 """The residency plan survives its primary, and a lost, stale or corrupt one costs time only."""
 
+import os
+import signal
+
 import pytest
 from support.planned_table import (
     MONTH_COUNT,
@@ -89,7 +92,9 @@ def test_new_primary_keeps_the_plan_of_a_table_that_it_cannot_read(start_cluster
         cluster.store.add_fault("corrupt_body", method="GET", key=key, access_key="candidate-1")
         for key in version_keys
     ]
-    cluster.send_signal("candidate-1")
+    # A primary that stops saves its latest plan.
+    cluster.send_signal("candidate-1", signal.SIGTERM)
+    os.waitid(os.P_PID, cluster.get_process_id("candidate-1"), os.WEXITED | os.WNOWAIT)
     cluster.start_node("candidate-1")
     cluster.wait_for_primary()
     wait_until(lambda: get_metric(cluster, "candidate-1", "fenceline_plan_duration_seconds"))
