@@ -1,5 +1,6 @@
 #include "residency/plan_controller.h"
 
+#include <bit>
 #include <boost/asio/post.hpp>
 #include <ranges>
 
@@ -8,6 +9,7 @@
 #include "log/history_format.pb.h"
 #include "residency/column_sampling.h"
 #include "residency/key_sampling.h"
+#include "residency/omitted_indexes.h"
 #include "residency/range_handover.h"
 
 namespace fenceline {
@@ -18,7 +20,9 @@ using namespace std::chrono_literals;
 constexpr Duration kTickInterval = 500ms;
 /// The first plan waits this long, so that it covers the replicas that connect together.
 constexpr Duration kFirstPlanDelay = 1s;
-/// It waits this long for tables that cannot be read, because they lose their owners.
+/// If more than one planned table and more than this share of them cannot be read, as in an outage
+/// of the store, the first plan waits for `kLayoutTimeout`: the rest would be ranked by itself.
+constexpr double kMaxUnreadableShare = 1.0 / 16;
 constexpr Duration kLayoutTimeout = 60s;
 /// Within this time after a takeover, every running replica has reported to the new primary, and
 /// has received its list of members.
@@ -42,6 +46,28 @@ void record_moving_ranges(std::size_t count) {
   static auto& gauge =
       get_gauge("fenceline_plan_moving_ranges", "Ranges whose next owners are still copying them");
   gauge.Set(static_cast<double>(count));
+}
+
+std::vector<PlannerMember> list_planner_members(const MemberStates& states,
+                                                std::span<const TableId> unreadable_tables) {
+  std::vector<PlannerMember> members;
+  for (const auto& state : states | std::views::values) {
+    PlannerMember& member = members.emplace_back(state->member);
+    for (const TableId id : unreadable_tables) {
+      if (const auto progress = state->tables.find(id); progress != state->tables.end())
+        member.retained_bytes += progress->second->expected_size;
+    }
+  }
+  return members;
+}
+
+void record_omitted_indexes(const ResidencyPlan& plan) {
+  static auto& gauge = get_gauge("fenceline_plan_omitted_indexes",
+                                 "Indexes that are read too rarely to be resident");
+  int count = 0;
+  for (const auto& table : plan.tables | std::views::values)
+    count += std::popcount(get_omitted_indexes(*table));
+  gauge.Set(count);
 }
 
 }  // namespace
@@ -137,22 +163,41 @@ Task<> PlanController::start_term() {
   if (!plan->tables.empty()) install_plan(std::move(plan));
 }
 
+std::optional<std::vector<TableId>> PlanController::find_unreadable_tables() const {
+  if (!layout_tracker_.is_current()) return std::nullopt;
+  std::vector<TableId> tables;
+  for (const TableId id : layout_tracker_.get_unreadable_tables()) {
+    if (term_->plan->tables.contains(id)) tables.push_back(id);
+  }
+  const double max_count = kMaxUnreadableShare * static_cast<double>(term_->plan->tables.size());
+  if (static_cast<double>(tables.size()) > std::max(max_count, 1.0) &&
+      Clock::now() < term_->start_time + kLayoutTimeout)
+    return std::nullopt;
+  return tables;
+}
+
 void PlanController::update_plan(const MemberStates& members) {
   static auto& duration_gauge =
       get_gauge("fenceline_plan_duration_seconds", "Time that the last residency plan took");
+  static auto& replicated_gauge = get_gauge("fenceline_plan_replicated_read_fraction",
+                                            "Share of the reads whose data has two planned copies");
   Term& term = *term_;
   const TimePoint now = Clock::now();
-  if (now < term.start_time + (layout_tracker_.is_complete() ? kFirstPlanDelay : kLayoutTimeout))
-    return;
+  const std::optional<std::vector<TableId>> unreadable_tables = find_unreadable_tables();
+  if (!unreadable_tables || now < term.start_time + kFirstPlanDelay) return;
   const std::shared_ptr<const TableLayouts>& layouts = layout_tracker_.get_layouts();
-  if (!std::exchange(term.is_popularity_seeded, true))
+  // A table that has become readable has no read counts, and would lose its copies.
+  if (!term.unseeded_tables || std::ranges::any_of(*term.unseeded_tables, [&](TableId id) {
+        return layouts->contains(id);
+      })) {
     term.popularity.seed_from_plan(*layouts, *term.plan);
+    term.unseeded_tables = unreadable_tables;
+  }
   const std::vector<PartitionReadCount> counts = publisher_.take_read_counts();
   term.popularity.record_reads(*layouts, counts, now);
   term.has_new_reads |= !counts.empty();
 
-  std::vector<PlannerMember> owners;
-  for (const auto& state : members | std::views::values) owners.push_back(state->member);
+  std::vector<PlannerMember> owners = list_planner_members(members, *unreadable_tables);
   Duration interval = term.has_new_reads ? kTrafficPlanInterval : kIdlePlanInterval;
   if (layouts != term.planned_layouts || owners != term.planned_members || term.has_new_samples) {
     interval = {};
@@ -165,7 +210,8 @@ void PlanController::update_plan(const MemberStates& members) {
     if (auto plan = extract_target_plan(*term.plan, &members))
       term.planner.restore_plan(std::move(plan));
   }
-  PlanningResult result = term.planner.make_plan(*layouts, term.popularity, owners, now);
+  PlanningResult result =
+      term.planner.make_plan(*layouts, term.popularity, owners, now, *unreadable_tables);
   term.target_plan = std::move(result.plan);
   term.key_sample_requests = std::move(result.key_sample_requests);
   term.column_size_requests = std::move(result.column_size_requests);
@@ -175,6 +221,7 @@ void PlanController::update_plan(const MemberStates& members) {
   term.planning_time = now;
   term.planning_duration = Clock::now() - now;
   duration_gauge.Set(std::chrono::duration<double>(term.planning_duration).count());
+  replicated_gauge.Set(term.planner.get_forecast().replicated_shares.front());
 }
 
 void PlanController::update_handovers(const MemberStates& members) {
@@ -189,6 +236,7 @@ void PlanController::update_handovers(const MemberStates& members) {
 
 void PlanController::install_plan(std::shared_ptr<const ResidencyPlan> plan) {
   term_->plan = plan;
+  record_omitted_indexes(*plan);
   services_.cache.get_pool().set_plan(plan);
   publisher_.publish_plan(std::move(plan));
 }
@@ -216,7 +264,9 @@ void PlanController::publish_state(MemberStates members, TimePoint listing_time)
 
 Task<> PlanController::run_table_reads() {
   for (;; co_await sleep_for(kTickInterval)) {
-    if (term_) co_await layout_tracker_.update_layouts();
+    const bool is_standby_of_pool =
+        !services_.is_primary() && !services_.cache.get_pool().get_plan()->tables.empty();
+    if (term_ || is_standby_of_pool) co_await layout_tracker_.update_layouts();
     if (term_ && term_->target_plan) co_await remove_erased_split_keys();
     if (!term_ && services_.is_primary()) {
       const std::uint64_t purge_count = services_.catalog.get_history()->index->purge_count();

@@ -25,6 +25,8 @@ struct PlannerMember {
   bool is_draining = false;
   /// Set by the planner during its grace period: it keeps its ranges, but gets no further ones.
   bool is_absent = false;
+  /// The disk space of its part of the tables that have no layout, as it reports it.
+  std::uint64_t retained_bytes = 0;
 
   friend bool operator==(const PlannerMember&, const PlannerMember&) = default;
 };
@@ -32,6 +34,12 @@ struct PlannerMember {
 inline double sum_capacities(std::span<const PlannerMember> members) {
   double bytes = 0;
   for (const PlannerMember& member : members) bytes += static_cast<double>(member.capacity_bytes);
+  return bytes;
+}
+
+inline double sum_retained_bytes(std::span<const PlannerMember> members) {
+  double bytes = 0;
+  for (const PlannerMember& member : members) bytes += static_cast<double>(member.retained_bytes);
   return bytes;
 }
 
@@ -65,6 +73,10 @@ struct PlannerOptions {
   /// The limit of the metadata, if it and one copy of the popular blocks exceed `resident_share`.
   double small_pool_metadata_share = 0.25;
 };
+
+/// A copy that the previous plan lacks is added only while this fraction of the capacity is left
+/// below the limit, so that small changes of sizes and priorities do not move data.
+inline constexpr double kHysteresisShare = 0.02;
 
 struct PartitionDraft {
   /// Includes the row groups that two ranges hold.
@@ -111,6 +123,11 @@ struct TableDraft {
   std::array<OwnerLoad, kMaxCopyCount> loads;
   ColumnMask narrow_columns = 0;
   std::vector<ColumnSize> column_sizes;
+  /// See omitted_indexes.h.
+  ColumnMask omitted_indexes = 0;
+  /// Set if the table has no layout. It then has no `partitions`, and keeps this plan. Only an
+  /// owner that is no longer a member is replaced.
+  std::shared_ptr<const TablePlan> retained_plan;
 };
 
 struct PlanDraft {

@@ -20,6 +20,7 @@ constexpr double kUtilizationTolerance = 0.04;
 constexpr double kMinBalancedUtilization = 0.002;
 /// A member above this cannot hold its ranges, so moving them is exempt from the limit.
 constexpr double kOverloadedUtilization = 1.5;
+constexpr double kMaxBalancedRetainedShare = 1.0 / 16;
 constexpr int kMaxPassCount = 4;
 constexpr std::size_t kNoMember = std::numeric_limits<std::size_t>::max();
 
@@ -45,6 +46,8 @@ struct Slot {
   RelativeLoad load;
   /// What a move counts against the limit.
   double limited_bytes = 0;
+  /// Whether balancing may replace the present owner.
+  bool is_movable = true;
   std::size_t member_index = kNoMember;
   /// The slot of the range's other owner, if it has two.
   const Slot* sibling = nullptr;
@@ -109,14 +112,17 @@ class Assignment {
   }
 
   void add_slots() {
-    double total_bytes = 1;
+    double total_bytes = 1 + sum_retained_bytes(members_);
     std::size_t range_count = 0;
     for (const TableDraft& table : tables_) {
       for (const OwnerLoad& load : table.loads) total_bytes += load.bytes;
       range_count += table.ranges.size();
     }
+    const bool can_balance = can_balance_members(members_);
     slots_.reserve(range_count * owner_count_);
     const auto member_count = static_cast<double>(members_.size());
+    for (auto&& [state, member] : std::views::zip(states_, members_))
+      state.load.bytes = static_cast<double>(member.retained_bytes) / total_bytes * member_count;
     for (const TableDraft& table : tables_) {
       for (const auto& [range, share] : std::views::zip(table.ranges, table.range_shares)) {
         for (std::size_t copy = 0; copy < owner_count_; ++copy) {
@@ -125,7 +131,8 @@ class Assignment {
                             copy,
                             {load.bytes * share / total_bytes * member_count,
                              load.read_share * share * member_count},
-                            copy == 0 && !table.is_split ? load.bytes * share : 0});
+                            copy == 0 && !table.is_split ? load.bytes * share : 0,
+                            can_balance && !table.retained_plan});
         }
         keep_owners(range, std::span(slots_).last(owner_count_));
       }
@@ -170,7 +177,7 @@ class Assignment {
   bool move_slots(std::span<Slot* const> order, double min_source_utilization) {
     bool has_moved = false;
     for (Slot* slot : order) {
-      if (slot->load.get_weighted_sum() == 0) continue;
+      if (slot->load.get_weighted_sum() == 0 || !(slot->is_movable || slot->is_new)) continue;
       const std::size_t source = slot->member_index;
       if (members_[source].is_absent) continue;
       const bool is_limited = !slot->is_new && slot->limited_bytes > 0 &&
@@ -258,6 +265,10 @@ class Assignment {
 };
 
 }  // namespace
+
+bool can_balance_members(std::span<const PlannerMember> members) {
+  return sum_retained_bytes(members) <= kMaxBalancedRetainedShare * sum_capacities(members);
+}
 
 double assign_owners(std::span<TableDraft> tables, std::span<const PlannerMember> members,
                      double move_limit_bytes) {

@@ -4,9 +4,11 @@
 #include <cmath>
 #include <ranges>
 
-#include "cache/piece_id.h"
 #include "common/assertion.h"
 #include "residency/column_selection.h"
+#include "residency/disk_space.h"
+#include "residency/index_selection.h"
+#include "residency/omitted_indexes.h"
 #include "residency/range_assignment.h"
 #include "residency/read_priority.h"
 #include "residency/target_selection.h"
@@ -14,9 +16,8 @@
 namespace fenceline {
 namespace {
 
-/// The usual sizes of a row group and an index page. Two ranges hold the one at their boundary.
+/// The usual size of a row group. Two ranges hold the one at their boundary.
 constexpr std::uint64_t kRowGroupBytes = 28'000;
-constexpr std::uint64_t kIndexPageBytes = 8'000;
 constexpr std::size_t kMaxSampledPartitionCount = 16;
 /// In each partition, because the samples of partitions with the same keys coincide.
 constexpr double kSampleCountPerRange = 16;
@@ -31,18 +32,11 @@ constexpr Duration kForecastIntervalPerPartition = std::chrono::microseconds(60)
 constexpr double kMinMeasuredPoolShare = 0.35;
 constexpr std::uint64_t kMinMeasuredPartitionBytes = 64 << 10;
 
-float estimate_disk_bytes(std::uint64_t bytes, std::size_t file_count) {
-  return static_cast<float>(compute_allocated_size((bytes + file_count - 1) / file_count) *
-                            file_count);
-}
-
-/// Each range has a file for its manifest sections, and one for its pages of each index segment.
-float estimate_metadata_bytes(const PartitionSize& size, std::size_t range_count) {
-  const std::uint64_t file_count = range_count * (size.index_segment_count + 1);
-  const std::uint64_t duplicate_bytes =
-      (range_count - 1) * size.index_segment_count * kIndexPageBytes;
-  return estimate_disk_bytes(size.metadata_bytes + std::min(size.metadata_bytes, duplicate_bytes),
-                             file_count);
+void set_metadata_bytes(TableDraft& table) {
+  if (table.retained_plan) return;
+  for (auto&& [partition, size] : std::views::zip(table.partitions, *table.layout))
+    partition.metadata_bytes =
+        estimate_metadata_bytes(size, table.ranges.size(), table.omitted_indexes);
 }
 
 double sum_table_bytes(const TableLayouts& tables) {
@@ -100,6 +94,13 @@ std::vector<ResidencyTarget> make_targets(const TableDraft& table) {
   return targets;
 }
 
+/// Omits the ranges.
+TablePlan make_table_plan(const TableDraft& table) {
+  TablePlan plan{{}, make_targets(table), table.narrow_columns, table.column_sizes};
+  set_omitted_indexes(plan, table.omitted_indexes);
+  return plan;
+}
+
 }  // namespace
 
 void ResidencyPlanner::restore_plan(std::shared_ptr<const ResidencyPlan> plan) {
@@ -107,7 +108,8 @@ void ResidencyPlanner::restore_plan(std::shared_ptr<const ResidencyPlan> plan) {
   plan_ = std::move(plan);
   is_plan_restored_ = true;
   for (const auto& [id, table] : plan_->tables) {
-    if (!table->column_sizes.empty()) measured_columns_.try_emplace(id, table->column_sizes);
+    std::vector<ColumnSize> sizes = list_column_sizes(*table);
+    if (!sizes.empty()) measured_columns_.try_emplace(id, std::move(sizes));
   }
 }
 
@@ -136,6 +138,27 @@ std::shared_ptr<const TablePlan> remove_ranges(TablePlan table,
   return std::make_shared<const TablePlan>(std::move(table));
 }
 
+std::vector<OwnedRange> ResidencyPlanner::list_remaining_ranges(TableId id) const {
+  std::vector<OwnedRange> ranges = plan_->get_table_plan(id)->ranges;
+  if (const auto keys = removed_split_keys_.find(id); keys != removed_split_keys_.end()) {
+    std::erase_if(ranges, [&](const OwnedRange& range) {
+      return std::ranges::contains(keys->second, range.lower_key);
+    });
+  }
+  return ranges;
+}
+
+void ResidencyPlanner::add_unreadable_tables(std::span<const TableId> tables,
+                                             PlanDraft& draft) const {
+  for (const TableId id : tables) {
+    TableDraft table{.id = id, .ranges = list_remaining_ranges(id)};
+    table.retained_plan = plan_->get_table_plan(id);
+    // A second owner without a load would be replaced.
+    table.loads.fill({.bytes = 1});
+    draft.tables.push_back(std::move(table));
+  }
+}
+
 PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
                                        const PopularityModel& popularity) const {
   const std::vector<float> read_shares = popularity.estimate_read_shares(tables);
@@ -147,12 +170,8 @@ PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
   draft.partitions.reserve(read_shares.size());
   for (const auto& [id, layout] : tables) {
     const std::shared_ptr<const TablePlan> plan = plan_->get_table_plan(id);
-    TableDraft table{.id = id, .layout = layout.get(), .ranges = plan->ranges};
-    if (const auto keys = removed_split_keys_.find(id); keys != removed_split_keys_.end()) {
-      std::erase_if(table.ranges, [&](const OwnedRange& range) {
-        return std::ranges::contains(keys->second, range.lower_key);
-      });
-    }
+    TableDraft table{.id = id, .layout = layout.get(), .ranges = list_remaining_ranges(id)};
+    table.omitted_indexes = get_omitted_indexes(*plan);
     if (const auto measured = measured_columns_.find(id); measured != measured_columns_.end()) {
       table.column_sizes = measured->second.sizes;
       table.narrow_columns = select_narrow_columns(popularity.estimate_column_shares(id),
@@ -178,7 +197,6 @@ PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
       const float read_share = read_shares[draft.partitions.size()];
       draft.partitions.push_back({
           .block_bytes = estimate_bytes(packed_fraction),
-          .metadata_bytes = estimate_metadata_bytes(size, plan->ranges.size()),
           .read_share = read_share,
           .table_index = static_cast<std::uint32_t>(draft.tables.size()),
           .previous_copy_count = target->copy_count,
@@ -202,7 +220,7 @@ PlanDraft ResidencyPlanner::make_draft(const TableLayouts& tables,
 std::vector<TableId> ResidencyPlanner::list_unmeasured_tables(const TableLayouts& tables,
                                                               double capacity_bytes) {
   std::erase_if(measured_columns_,
-                [&](const auto& entry) { return !tables.contains(entry.first); });
+                [&](const auto& entry) { return !plan_->tables.contains(entry.first); });
   std::vector<TableId> ids;
   if (sum_table_bytes(tables) < kMinMeasuredPoolShare * capacity_bytes || capacity_bytes == 0)
     return ids;
@@ -226,7 +244,8 @@ std::vector<TableId> ResidencyPlanner::list_unmeasured_tables(const TableLayouts
 
 PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
                                            const PopularityModel& popularity,
-                                           std::span<const PlannerMember> members, TimePoint now) {
+                                           std::span<const PlannerMember> members, TimePoint now,
+                                           std::span<const TableId> unreadable_tables) {
   // An erased key must leave the plan also while no replica can take part in a new one.
   const auto keep_owners = [this] {
     for (const auto& [id, keys] : std::exchange(removed_split_keys_, {})) {
@@ -247,7 +266,10 @@ PlanningResult ResidencyPlanner::make_plan(const TableLayouts& tables,
   }
   std::erase_if(sampled_keys_, [&](const auto& entry) { return !tables.contains(entry.first); });
   PlanDraft draft = make_draft(tables, popularity);
+  add_unreadable_tables(unreadable_tables, draft);
   removed_split_keys_.clear();
+  select_indexes(draft, popularity.get_index_usage(), owners, options_);
+  for (TableDraft& table : draft.tables) set_metadata_bytes(table);
   TargetSelection selection(draft, owners, options_);
   if (now >= next_forecast_time_) {
     forecast_ = selection.forecast_capacities();
@@ -296,6 +318,7 @@ void ResidencyPlanner::update_ranges(TableDraft& table, std::span<const PlannerM
   SampledKeys* keys = entry == sampled_keys_.end() ? nullptr : &entry->second;
   table.range_shares =
       compute_range_shares(table.ranges, keys != nullptr ? &keys->distribution : nullptr);
+  if (table.retained_plan || !can_balance_members(members)) return;
   const double max_share = compute_max_range_share(table, members);
   merge_smallest_ranges(table, max_share);
   if (max_share >= 1) return;
@@ -318,8 +341,8 @@ void ResidencyPlanner::publish_draft(PlanDraft& draft) {
   plan->tables.reserve(draft.tables.size());
   bool has_changed = draft.tables.size() != plan_->tables.size();
   for (TableDraft& table : draft.tables) {
-    TablePlan updated{std::move(table.ranges), make_targets(table), table.narrow_columns,
-                      std::move(table.column_sizes)};
+    TablePlan updated = table.retained_plan ? *table.retained_plan : make_table_plan(table);
+    updated.ranges = std::move(table.ranges);
     FENCELINE_ASSERT(updated.is_valid());
     std::shared_ptr<const TablePlan> table_plan = plan_->get_table_plan(table.id);
     if (*table_plan != updated) {

@@ -10,9 +10,6 @@ namespace {
 
 /// The limit of one member's resident data, as a fraction of its capacity. The filler uses 15/16.
 constexpr double kMemberResidentShare = 0.935;
-/// A copy that the previous plan lacks is added only while this fraction of the capacity is left
-/// below the limit, so that small changes of sizes and priorities do not move data.
-constexpr double kHysteresisShare = 0.02;
 /// In a pool that cannot hold the popular partitions, demand filling keeps their most read row
 /// groups. A whole partition is better only if its priority exceeds by this much that of the
 /// partition at which the pool would be full.
@@ -24,9 +21,6 @@ constexpr double kMinReplicatedReadShare = 0.85;
 constexpr double kMinRetainedReadShare = 0.75;
 /// Of all reads. It is low, because those of a batch in key order rarely need a request each.
 constexpr double kMinRetainedTotalShare = 0.4;
-/// A second copy ranks this many priorities below a first one. It saves a third as many misses, and
-/// only while a zone is lost. See journal/second-copies.md.
-constexpr int kSecondCopyPriorityOffset = 3;
 /// The limit of second copies of other partitions' metadata. Manifests fit, but indexes that are
 /// not merged could take a fifth of the pool.
 constexpr double kMaxSecondMetadataShare = 0.04;
@@ -42,7 +36,8 @@ TargetSelection::TargetSelection(PlanDraft& draft, std::span<const PlannerMember
     : draft_(draft),
       members_(members),
       options_(options),
-      capacity_bytes_(sum_capacities(members)) {
+      capacity_bytes_(sum_capacities(members)),
+      retained_bytes_(sum_retained_bytes(members)) {
   for (const PlannerMember& member : members) {
     if (member.capacity_bytes > 0 && max_copy_count_ < kMaxCopyCount) ++max_copy_count_;
   }
@@ -99,7 +94,9 @@ void TargetSelection::select_for_pool() {
 
 void TargetSelection::select_for_owners() {
   owner_shares_.assign(draft_.tables.size(), {});
-  member_bytes_.assign(members_.size(), 0);
+  member_bytes_.clear();
+  for (const PlannerMember& member : members_)
+    member_bytes_.push_back(static_cast<double>(member.retained_bytes));
   for (auto&& [table, copies] : std::views::zip(draft_.tables, owner_shares_)) {
     for (const auto& [range, share] : std::views::zip(table.ranges, table.range_shares)) {
       for (auto&& [owner, shares] : std::views::zip(range.owners, copies)) {
@@ -114,7 +111,7 @@ void TargetSelection::select_for_owners() {
 }
 
 void TargetSelection::select_copies() {
-  planned_bytes_ = 0;
+  planned_bytes_ = retained_bytes_;
   double metadata_bytes = 0;
   for (PartitionDraft& partition : draft_.partitions) {
     partition.copy_count = partition.narrow_copy_count = partition.metadata_copy_count = 0;
@@ -122,7 +119,7 @@ void TargetSelection::select_copies() {
   }
   const double limit = options_.resident_share;
   const auto sum_single_bytes = [&](ColumnGroups groups) {
-    return metadata_bytes + sum_groups(groups, &ColumnGroup::get_block_bytes);
+    return retained_bytes_ + metadata_bytes + sum_groups(groups, &ColumnGroup::get_block_bytes);
   };
   const double single_limit = had_copies(popular_, 1) ? limit : limit - kHysteresisShare;
   ColumnGroups leading = popular_;
@@ -178,7 +175,7 @@ void TargetSelection::add_second_copies() {
 }
 
 int TargetSelection::find_marginal_priority() const {
-  double bytes = 0;
+  double bytes = retained_bytes_;
   int marginal_priority = 0;
   for (const ColumnGroup& group : order_) {
     marginal_priority = group.get_priority();
@@ -257,6 +254,7 @@ void TargetSelection::compute_loads() {
   const double demand_bytes_per_read =
       demand_read_share == 0 ? 0 : std::max(demand_bytes, 0.0) / demand_read_share;
   for (TableDraft& table : draft_.tables) {
+    if (table.retained_plan) continue;
     table.loads = {};
     for (const PartitionDraft& partition : table.partitions) {
       const auto add_load = [&](std::size_t copy_count, OwnerLoad load) {

@@ -79,6 +79,8 @@ class TargetSelection {
   std::span<const PlannerMember> members_;
   const PlannerOptions& options_;
   double capacity_bytes_ = 0;
+  /// Of the tables with a `retained_plan`. `planned_bytes_` includes it.
+  double retained_bytes_ = 0;
   std::size_t max_copy_count_ = 0;
   /// By descending priority, then by ascending age. `popular_` is a prefix.
   std::vector<ColumnGroup> order_;

@@ -76,14 +76,35 @@ TEST(CapacitySimulation, serves_totals_from_narrow_columns_in_a_small_pool) {
   EXPECT_EQ(warm_up(narrow).refused_count, 0);
 }
 
-TEST(CapacitySimulation, moves_ranges_to_joining_replicas_without_further_misses) {
+TEST(CapacitySimulation, keeps_second_copies_beside_a_dashboard_or_unused_indexes) {
+  for (const bool has_dashboard : {false, true}) {
+    for (const bool ranks_by_reads : {false, true}) {
+      SCOPED_TRACE(testing::Message()
+                   << "has_dashboard=" << has_dashboard << " ranks_by_reads=" << ranks_by_reads);
+      Configuration configuration = make_reduced_configuration();
+      configuration.table_count = 1;
+      configuration.ranks_by_reads = ranks_by_reads;
+      Simulation simulation(configuration);
+      warm_up(simulation);
+      const double previous_bytes = simulation.get_pool().measure_fill_state().second_copy_bytes;
+      ASSERT_GT(previous_bytes, 0);
+      has_dashboard ? simulation.set_dashboard_rate(400) : simulation.add_unused_indexes(0.5);
+      simulation.run_for(30s);
+      EXPECT_EQ(simulation.get_pool().measure_fill_state().second_copy_bytes > 0.9 * previous_bytes,
+                !ranks_by_reads);
+    }
+  }
+}
+
+void check_join(bool ranks_by_reads, int interval_count) {
   Configuration configuration = make_reduced_configuration();
   configuration.replica_count = 9;
   configuration.spare_replica_count = 3;
+  configuration.ranks_by_reads = ranks_by_reads;
   Simulation simulation(configuration);
   const double normal_request_count = warm_up(simulation).get_requests_per_query();
   for (Replica& replica : simulation.get_pool().get_replicas()) replica.is_alive = true;
-  for (int interval = 0; interval < 15; ++interval) {
+  for (int interval = 0; interval < interval_count; ++interval) {
     const Statistics statistics = simulation.run_for(10s);
     EXPECT_EQ(statistics.refused_count, 0);
     EXPECT_LT(statistics.get_requests_per_query(), 1.2 * normal_request_count);
@@ -91,6 +112,13 @@ TEST(CapacitySimulation, moves_ranges_to_joining_replicas_without_further_misses
   EXPECT_GT(simulation.get_pool().get_replicas().back().scheduler.get_used_size(),
             configuration.disk_bytes / 3);
   EXPECT_EQ(count_moving_ranges(simulation.get_plan()), 0);
+}
+
+/// A move that ends after the others waits behind the fill of the larger plan, for up to 150 s. The
+/// sampled reads decide whether there is one.
+TEST(CapacitySimulation, moves_ranges_to_joining_replicas_without_further_misses) {
+  check_join(/*ranks_by_reads=*/true, 15);
+  check_join(/*ranks_by_reads=*/false, 24);
 }
 
 }  // namespace

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/read_sampling.h"
 #include "common/checksum.h"
+#include "residency/omitted_indexes.h"
 #include "unit/residency/planner_test_support.h"
 
 namespace fenceline {
@@ -44,7 +46,7 @@ class ResidencyPlannerTest : public testing::Test {
 
   /// Answers the requests for key samples.
   void update_plan() {
-    PlanningResult result = planner_.make_plan(tables_, model_, members_, now_);
+    PlanningResult result = planner_.make_plan(tables_, model_, members_, now_, unreadable_tables_);
     for (const KeySampleRequest& request : result.key_sample_requests) {
       const std::size_t count = request.sample_count / request.partitions.size();
       std::vector<KeySample> samples;
@@ -53,8 +55,41 @@ class ResidencyPlannerTest : public testing::Test {
       planner_.set_key_samples(request.table, std::move(samples));
     }
     if (!result.key_sample_requests.empty())
-      result = planner_.make_plan(tables_, model_, members_, now_);
+      result = planner_.make_plan(tables_, model_, members_, now_, unreadable_tables_);
     plan_ = result.plan;
+  }
+
+  /// Gives each partition of each table an index of `share` times its blocks.
+  void add_index(ColumnId column, double share) {
+    for (auto& table : tables_ | std::views::values) {
+      TableLayout layout = *table;
+      for (PartitionSize& size : layout) {
+        const auto bytes =
+            static_cast<std::uint64_t>(share * static_cast<double>(size.block_bytes));
+        size.metadata_bytes += bytes;
+        size.indexes.push_back({column, 1, bytes});
+      }
+      table = std::make_shared<const TableLayout>(std::move(layout));
+    }
+  }
+
+  void record_probes(ColumnId column, std::uint64_t count, TableId table = kTable) {
+    const PartitionReadCount probes{table, EncodedKey(kIndexProbeBound), count,
+                                    get_column_bit(column)};
+    model_.record_reads(tables_, {&probes, 1}, now_);
+  }
+
+  ColumnMask find_omitted_indexes(TableId table = kTable) const {
+    return get_omitted_indexes(*plan_->tables.at(table));
+  }
+
+  /// Continues like a new primary, which has only the plan.
+  void take_over() {
+    planner_ = ResidencyPlanner();
+    planner_.restore_plan(plan_);
+    model_ = PopularityModel();
+    model_.seed_from_plan(tables_, *plan_);
+    update_plan();
   }
 
   void run_traffic(int plan_count = 5) {
@@ -146,6 +181,7 @@ class ResidencyPlannerTest : public testing::Test {
   void SetUp() override { set_members(40); }
 
   TableLayouts tables_ = {{kTable, make_monthly_layout(130'000'000)}};
+  std::vector<TableId> unreadable_tables_;
   std::vector<PlannerMember> members_;
   PopularityModel model_;
   ResidencyPlanner planner_;
@@ -263,6 +299,65 @@ TEST_F(ResidencyPlannerTest, prefers_blocks_to_second_copies_of_large_old_indexe
   expect_copy_counts(2);
   EXPECT_EQ(get_target(100).metadata_copy_count, 1);
   EXPECT_EQ(get_target(38).copy_count, 1);
+}
+
+TEST_F(ResidencyPlannerTest, gives_up_no_block_for_unused_indexes) {
+  for (const bool has_many_tables : {false, true}) {
+    if (has_many_tables) set_many_tables();
+    planner_ = ResidencyPlanner();
+    model_ = PopularityModel();
+    run_traffic(20);
+    const auto previous = plan_;
+    add_index(ColumnId{1}, 0.25);
+    add_index(ColumnId{2}, 0.25);
+    update_plan();
+    for (const auto& [id, table] : previous->tables) {
+      EXPECT_EQ(find_omitted_indexes(id), 0b110) << id.value;
+      for (const auto& [age, size] : std::views::enumerate(*tables_.at(id) | std::views::reverse)) {
+        if (age >= 12) break;
+        EXPECT_GE(get_target(static_cast<int>(age), id).copy_count,
+                  table->find_target(size.lower_bound).copy_count);
+      }
+    }
+  }
+}
+
+TEST_F(ResidencyPlannerTest, holds_an_index_once_it_is_probed) {
+  add_index(ColumnId{1}, 0.02);
+  add_index(ColumnId{2}, 0.02);
+  run_traffic();
+  EXPECT_EQ(find_omitted_indexes(), 0b110);
+  record_probes(ColumnId{2}, 2000);
+  update_plan();
+  EXPECT_EQ(find_omitted_indexes(), 0b010);
+  EXPECT_EQ(get_target(5).copy_count, 2);
+}
+
+TEST_F(ResidencyPlannerTest, omits_a_large_index_whose_few_probes_save_less_than_blocks) {
+  add_index(ColumnId{1}, 0.25);
+  run_traffic();
+  record_probes(ColumnId{1}, 500);
+  update_plan();
+  EXPECT_EQ(find_omitted_indexes(), 0b10);
+  expect_copy_counts(2);
+}
+
+TEST_F(ResidencyPlannerTest, holds_an_unused_index_if_everything_fits) {
+  set_members(3, 14'000'000'000);
+  add_index(ColumnId{1}, 0.1);
+  run_traffic();
+  EXPECT_EQ(find_omitted_indexes(), 0);
+}
+
+TEST_F(ResidencyPlannerTest, keeps_its_selection_of_indexes_in_a_takeover) {
+  add_index(ColumnId{1}, 0.02);
+  add_index(ColumnId{2}, 0.02);
+  record_probes(ColumnId{2}, 5000);
+  run_traffic();
+  ASSERT_EQ(find_omitted_indexes(), 0b010);
+  take_over();
+  EXPECT_EQ(find_omitted_indexes(), 0b010);
+  EXPECT_TRUE(list_column_sizes(*plan_->tables.at(kTable)).empty());
 }
 
 TEST_F(ResidencyPlannerTest, leaves_most_of_a_small_pool_to_demand_filling) {
@@ -448,6 +543,52 @@ TEST_F(ResidencyPlannerTest, continues_a_restored_plan_before_all_members_and_re
   EXPECT_EQ(get_target(100).copy_count, 2);
   EXPECT_NEAR(sum_planned_bytes() / planned_bytes, 1, 0.02);
   EXPECT_LT(sum_moved_bytes(*previous), 0.02 * planned_bytes);
+}
+
+TEST_F(ResidencyPlannerTest, keeps_the_plan_and_the_space_of_unreadable_tables) {
+  set_many_tables();
+  run_traffic();
+  const auto previous = plan_;
+  const TableLayouts all_tables = tables_;
+  const double planned_bytes = sum_planned_bytes();
+  visit_owners([&](TableId id, const EncodedKey&, MemberId owner, double bytes) {
+    if (id.value % 2 == 1)
+      std::ranges::find(members_, owner, &PlannerMember::id)->retained_bytes +=
+          static_cast<std::uint64_t>(bytes);
+  });
+  for (std::uint64_t id = 1; id <= all_tables.size(); id += 2)
+    tables_.erase(unreadable_tables_.emplace_back(id));
+  take_over();
+  for (const TableId id : unreadable_tables_)
+    EXPECT_EQ(plan_->get_table_plan(id), previous->tables.at(id)) << id.value;
+  tables_ = all_tables;
+  EXPECT_NEAR(sum_planned_bytes() / planned_bytes, 1, 0.05);
+  double lost_bytes = 0;
+  for (const auto& [id, layout] : tables_) {
+    for (const PartitionSize& size : *layout) {
+      const int lost_count = previous->tables.at(id)->find_target(size.lower_bound).copy_count -
+                             plan_->tables.at(id)->find_target(size.lower_bound).copy_count;
+      lost_bytes += std::max(lost_count, 0) * static_cast<double>(size.block_bytes);
+    }
+  }
+  EXPECT_LT(lost_bytes, 0.02 * planned_bytes);
+  EXPECT_LT(sum_moved_bytes(*previous), 0.02 * planned_bytes);
+}
+
+TEST_F(ResidencyPlannerTest, replaces_only_the_draining_owner_of_an_unreadable_table) {
+  run_traffic();
+  const TablePlan previous = *plan_->tables.at(kTable);
+  unreadable_tables_ = {kTable};
+  tables_.clear();
+  members_.back().is_draining = true;
+  take_over();
+  EXPECT_EQ(plan_->tables.at(kTable)->targets, previous.targets);
+  ASSERT_EQ(get_ranges().size(), previous.ranges.size());
+  for (const auto& [range, previous_range] : std::views::zip(get_ranges(), previous.ranges)) {
+    EXPECT_EQ(range.owners.size(), 2);
+    for (const MemberId owner : previous_range.owners)
+      EXPECT_EQ(std::ranges::contains(range.owners, owner), owner != members_.back().id);
+  }
 }
 
 TEST_F(ResidencyPlannerTest, omits_dropped_tables_and_accepts_empty_ones) {
