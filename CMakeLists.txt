@@ -62,7 +62,7 @@ add_custom_target(programs)
 foreach(directory
     src/common src/schema src/object_store src/rpc src/cache src/log src/block_storage src/catalog
     src/residency src/replication src/history src/transaction src/maintenance src/backup src/sql
-    src/pgwire src/server src/transfer src/cli
+    src/pgwire src/proxy src/server src/transfer src/cli
     tools/store_emulator tools/bench tests/store_contract tests/benchmarks tests/simulator tests/faults
     tests/pool_simulator tests/transaction_simulator tests/capacity_simulator tests/fuzz
     experiments/relay_tree experiments/table_index)

@@ -23,6 +23,7 @@ RUN_COUNTS = {
     "peer_message": 30_000,
     "proxy": 50_000,
     "query": 30_000,
+    "session_relay": 100_000,
     "statement": 50_000,
     "stored_object": 50_000,
     "value_format": 30_000,

@@ -12,6 +12,7 @@ namespace fenceline {
 void set_action(CLI::App& command, std::function<Status()> run);
 
 void add_serve_command(CLI::App& program);
+void add_proxy_command(CLI::App& program);
 void add_cluster_commands(CLI::App& program);
 void add_transfer_commands(CLI::App& program);
 void add_backup_command(CLI::App& program);

@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
     return fmt::format("fenceline: {}; see --help\n", error.what());
   });
   fenceline::add_serve_command(program);
+  fenceline::add_proxy_command(program);
   fenceline::add_cluster_commands(program);
   fenceline::add_transfer_commands(program);
   fenceline::add_backup_command(program);

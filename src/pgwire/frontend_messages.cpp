@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "common/byte_order.h"
+#include "pgwire/proxy_protocol.h"
 
 namespace fenceline::pgwire {
 namespace {
 
-constexpr std::uint32_t kCancelRequestCode = 80877102;
-constexpr std::uint32_t kTlsRequestCode = 80877103;
 constexpr std::uint32_t kGssEncryptionRequestCode = 80877104;
 constexpr std::uint32_t kProtocolMajorVersion = 3;
 
@@ -100,6 +99,8 @@ Result<InitialMessage> decode_initial_message(std::string_view body) {
   if (code == kGssEncryptionRequestCode) {
     return reader.finish<InitialMessage>("GSSENCRequest", GssEncryptionRequest());
   }
+  if (code == kStatusRequestCode)
+    return reader.finish<InitialMessage>("StatusRequest", StatusRequest());
   if (code == kCancelRequestCode) {
     const CancelKey key{reader.read_integer<std::int32_t>(), reader.read_integer<std::int32_t>()};
     return reader.finish<InitialMessage>("CancelRequest", key);

@@ -42,11 +42,14 @@ struct CancelKey {
 
 struct TlsRequest {};
 struct GssEncryptionRequest {};
+/// See proxy_protocol.h.
+struct StatusRequest {};
 struct StartupMessage {
   std::uint16_t minor_version = 0;
   std::vector<std::pair<std::string, std::string>> parameters;
 };
-using InitialMessage = std::variant<TlsRequest, GssEncryptionRequest, CancelKey, StartupMessage>;
+using InitialMessage =
+    std::variant<TlsRequest, GssEncryptionRequest, CancelKey, StartupMessage, StatusRequest>;
 
 [[nodiscard]] Result<InitialMessage> decode_initial_message(std::string_view body);
 

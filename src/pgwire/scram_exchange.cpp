@@ -57,7 +57,7 @@ Result<std::string> ScramExchange::answer_first_message(std::string_view mechani
   return answer;
 }
 
-Result<std::string> ScramExchange::answer_final_message(std::string_view message) const {
+Result<std::string> ScramExchange::answer_final_message(std::string_view message) {
   constexpr std::string_view kProofPrefix = ",p=";
   const std::size_t proof_start = message.rfind(kProofPrefix);
   std::string proof;
@@ -75,6 +75,7 @@ Result<std::string> ScramExchange::answer_final_message(std::string_view message
   if (!are_secrets_equal(compute_sha256(client_key), verifier_.stored_key)) {
     return make_error(ErrorCode::kInvalidPassword, "password authentication failed");
   }
+  client_key_ = std::move(client_key);
   return "v=" + absl::Base64Escape(compute_hmac_sha256(verifier_.server_key, transcript));
 }
 

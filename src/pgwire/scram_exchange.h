@@ -22,7 +22,10 @@ class ScramExchange {
                                                          std::string_view message);
 
   /// Returns the server-final-message. Errors: kProtocolViolation; kInvalidPassword.
-  [[nodiscard]] Result<std::string> answer_final_message(std::string_view message) const;
+  [[nodiscard]] Result<std::string> answer_final_message(std::string_view message);
+
+  /// What the proof has revealed. Empty until `answer_final_message` succeeds.
+  const std::string& get_client_key() const { return client_key_; }
 
  private:
   ScramVerifier verifier_;
@@ -32,6 +35,7 @@ class ScramExchange {
   std::string expected_binding_;
   /// The first two messages, which both signatures cover.
   std::string transcript_;
+  std::string client_key_;
 };
 
 }  // namespace fenceline::pgwire

@@ -267,6 +267,12 @@ Task<> ReplicationNode::run_ticks() {
     {
       const std::scoped_lock lock(mutex_);
       replicas_ = publisher_.get_replicas();
+      if (node_->get_term() != nullptr) {
+        sql_addresses_ = {options_.sql_address};
+        for (const ReplicaStatus& replica : replicas_)
+          sql_addresses_.push_back(replica.sql_address);
+        publisher_.set_sql_addresses(sql_addresses_);
+      }
       backup_time_ = node_->get_term() != nullptr ? publisher_.get_backup_time() : std::nullopt;
     }
     co_await sleep_for(kTickInterval);
@@ -459,6 +465,10 @@ void ReplicationNode::handle_heartbeat(const proto::Heartbeat& heartbeat) {
   node_->handle_heartbeat(heartbeat.next_slot(), heartbeat.server_count());
   services_.admission.set_quota(decode_quota(heartbeat), Clock::now());
   if (services_.on_copied_lsn) services_.on_copied_lsn(Lsn{heartbeat.copied_lsn()});
+  if (!heartbeat.sql_addresses().empty()) {
+    const std::scoped_lock lock(mutex_);
+    sql_addresses_.assign(heartbeat.sql_addresses().begin(), heartbeat.sql_addresses().end());
+  }
   if (!heartbeat.has_membership()) return;
   std::vector<PoolMember> members;
   const proto::Membership& membership = heartbeat.membership();
@@ -670,6 +680,11 @@ std::vector<ReplicaStatus> ReplicationNode::get_replicas() const {
 std::optional<Duration> ReplicationNode::get_backup_lag() const {
   const std::scoped_lock lock(mutex_);
   return backup_time_.transform([](TimePoint time) { return Clock::now() - time; });
+}
+
+std::vector<std::string> ReplicationNode::get_sql_addresses() const {
+  const std::scoped_lock lock(mutex_);
+  return sql_addresses_;
 }
 
 std::string ReplicationNode::get_primary_address() const {

@@ -99,6 +99,8 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::optional<Duration> get_backup_lag() const override;
   /// The peer address from which this server last requested the stream. Initially empty.
   std::string get_primary_address() const;
+  /// Those of the primary and its followers, as this server last heard.
+  std::vector<std::string> get_sql_addresses() const;
   /// Whether this process has had a message from another primary, or from a stopping candidate,
   /// that may have a paused refill to pass on.
   bool has_reached_predecessor() const { return has_reached_predecessor_; }
@@ -181,6 +183,7 @@ class ReplicationNode final : public CommitLog, public ReplicationStatus, privat
   std::vector<ReplicaStatus> replicas_;
   std::optional<TimePoint> backup_time_;
   std::string primary_address_;
+  std::vector<std::string> sql_addresses_;
   std::vector<PendingChange> pending_changes_;
 
   /// The protocol's thread, and one that encodes and signs snapshots.

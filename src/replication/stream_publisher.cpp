@@ -214,6 +214,8 @@ StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, QuotaDivider& d
     heartbeat.set_excludes_refill_pause(excludes_refill_pause);
     encode_quota(quota, heartbeat);
     heartbeat.set_copied_lsn(copied_lsn.value_or(0));
+    if (!std::exchange(entry.second.knows_sql_addresses, true))
+      heartbeat.mutable_sql_addresses()->Assign(sql_addresses_.begin(), sql_addresses_.end());
     if (are_members_known && !std::exchange(entry.second.knows_membership, true)) {
       proto::Membership& membership = *heartbeat.mutable_membership();
       for (const auto& [address, zone] : members_) {
@@ -224,6 +226,12 @@ StoreQuota StreamPublisher::send_heartbeats(SlotIndex next_slot, QuotaDivider& d
     entry.first->send_shared_message(SharedBytes(message.SerializeAsString()));
   }
   return quotas.back();
+}
+
+void StreamPublisher::set_sql_addresses(const std::vector<std::string>& addresses) {
+  if (addresses == sql_addresses_) return;
+  sql_addresses_ = addresses;
+  for (Follower& follower : followers_ | std::views::values) follower.knows_sql_addresses = false;
 }
 
 std::vector<ReplicaStatus> StreamPublisher::get_replicas() const {

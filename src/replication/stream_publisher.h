@@ -48,6 +48,8 @@ class StreamPublisher {
                              const StoreUsage& own_usage, bool excludes_refill_pause = false);
 
   std::vector<ReplicaStatus> get_replicas() const;
+  /// Each follower receives them with its next heartbeat, unless it already has.
+  void set_sql_addresses(const std::vector<std::string>& addresses);
   /// Returns the lowest `held_garbage_ordinal` of the connected backups, or the largest number.
   std::uint64_t get_held_ordinal() const;
   /// Returns the time as of which each connected backup has all acknowledged commits. The value
@@ -61,6 +63,7 @@ class StreamPublisher {
     proto::FollowerReport report;
     TimePoint report_time;
     bool knows_membership = false;
+    bool knows_sql_addresses = false;
     /// Set for a replica.
     std::optional<MemberId> member_id;
   };
@@ -93,6 +96,7 @@ class StreamPublisher {
   std::vector<std::pair<std::string, std::string>> members_;
   /// After a takeover, replicas keep their last membership until all have had time to reconnect.
   std::optional<TimePoint> membership_start_;
+  std::vector<std::string> sql_addresses_;
   std::optional<TimePoint> backup_time_;
 };
 

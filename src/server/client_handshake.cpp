@@ -11,19 +11,6 @@ namespace {
 
 using namespace pgwire;
 
-Task<Result<Frame>> read_handshake_frame(ClientSocket& socket, bool has_type) {
-  CO_RETURN_IF_ERROR(co_await socket.flush());
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const auto frame,
-                        find_frame(socket.get_input(), has_type, kMaxStartupMessageSize));
-    if (frame) {
-      socket.consume_input(frame->size);
-      co_return *frame;
-    }
-    CO_RETURN_IF_ERROR(co_await socket.receive());
-  }
-}
-
 Task<Result<std::string_view>> exchange_sasl_message(ClientSocket& socket, AuthenticationStep step,
                                                      std::string data) {
   append_authentication(socket.get_output(), step, data);
@@ -41,13 +28,26 @@ ScramVerifier make_mock_verifier(const std::string& user, const std::string& clu
 
 }  // namespace
 
+Task<Result<Frame>> read_handshake_frame(ClientSocket& socket, bool has_type,
+                                         std::size_t max_size) {
+  CO_RETURN_IF_ERROR(co_await socket.flush());
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto frame, find_frame(socket.get_input(), has_type, max_size));
+    if (frame) {
+      socket.consume_input(frame->size);
+      co_return *frame;
+    }
+    CO_RETURN_IF_ERROR(co_await socket.receive());
+  }
+}
+
 Task<Result<InitialMessage>> read_startup_message(ClientSocket& socket, const TlsIdentity* tls,
                                                   HandshakePool& pool) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const Frame frame, co_await read_handshake_frame(socket, false));
     CO_ASSIGN_OR_RETURN(InitialMessage message, decode_initial_message(frame.body));
-    if (std::holds_alternative<StartupMessage>(message) ||
-        std::holds_alternative<CancelKey>(message))
+    if (!std::holds_alternative<TlsRequest>(message) &&
+        !std::holds_alternative<GssEncryptionRequest>(message))
       co_return message;
     const bool starts_tls =
         std::holds_alternative<TlsRequest>(message) && tls != nullptr && !socket.has_tls();
@@ -63,8 +63,9 @@ Task<Result<InitialMessage>> read_startup_message(ClientSocket& socket, const Tl
   }
 }
 
-Task<Status> authenticate_client(ClientSocket& socket, const std::string& user,
-                                 const std::string& verifier, const std::string& cluster_secret) {
+Task<Result<std::string>> authenticate_client(ClientSocket& socket, const std::string& user,
+                                              const std::string& verifier,
+                                              const std::string& cluster_secret) {
   ScramExchange exchange(
       parse_scram_verifier(verifier).value_or(make_mock_verifier(user, cluster_secret)),
       absl::Base64Escape(generate_random_bytes(18)), socket.get_channel_binding());
@@ -83,7 +84,7 @@ Task<Status> authenticate_client(ClientSocket& socket, const std::string& user,
   }
   append_authentication(socket.get_output(), AuthenticationStep::kFinal, *signature);
   append_authentication(socket.get_output(), AuthenticationStep::kOk, "");
-  co_return Status();
+  co_return exchange.get_client_key();
 }
 
 }  // namespace fenceline

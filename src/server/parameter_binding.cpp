@@ -63,7 +63,11 @@ Status check_binary_parameters(const pgwire::BindMessage& message,
             ? get_type_oid(client_types[index]) != get_type_oid(current_types[index])
             : can_have_other_type(statement, index, current_types[index],
                                   message.parameters[index]->size());
-    if (!has_other_type) continue;
+    const auto& moved = statement.moved_description;
+    const bool had_other_type =
+        moved && (index >= moved->parameter_oids.size() ||
+                  moved->parameter_oids[index] != get_type_oid(current_types[index]));
+    if (!has_other_type && !had_other_type) continue;
     const std::string cause =
         fmt::format("a change of a table has changed the type of binary parameter ${} to {}",
                     index + 1, current_types[index]);

@@ -15,6 +15,7 @@
 #include "pgwire/sqlstate.h"
 #include "schema/object_identifier.h"
 #include "server/parameter_binding.h"
+#include "server/proxied_session.h"
 #include "server/redescribed_types.h"
 #include "server/statement_latency.h"
 #include "sql/query/lexer.h"
@@ -172,6 +173,7 @@ Task<Status> QueryHandler::run() {
     if (!status && status.error().code == ErrorCode::kQueryCanceled && activity_.is_terminated())
       co_return status;
     if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
+    if (!status && proxied_ != nullptr) append_refusal(status.error());
     if (!status && status.error().code == ErrorCode::kAdminShutdown)
       co_return std::unexpected(activity_.make_final_error(std::move(status).error()));
     if (!status) co_await report_error(status.error());
@@ -213,6 +215,7 @@ Result<std::optional<Frame>> QueryHandler::take_frame() {
     frame = make_error(ErrorCode::kConnectionFailure, "{}", frame.error().message);
   } else if (*frame) {
     socket_.consume_input((*frame)->size);
+    if (proxied_ != nullptr) proxied_->count_message((*frame)->type);
   }
   return frame;
 }
@@ -236,6 +239,7 @@ Task<Result<Frame>> QueryHandler::read_frame(Deadline deadline, Deadline wake_ti
         is_idle_ = false;
         CO_RETURN_IF_ERROR(co_await socket_.discard_input(header.size));
         socket_.set_deadline(kNoDeadline);
+        if (proxied_ != nullptr) proxied_->count_message(header.type);
         co_return header;
       }
     }
@@ -401,6 +405,7 @@ Status QueryHandler::add_statement(const ParseMessage& message,
 EagerTask QueryHandler::bind_portal(std::string_view body) {
   ASSIGN_OR_RETURN(BindMessage message, decode_bind(body));
   ASSIGN_OR_RETURN(auto statement, session_.find_statement(message.statement_name));
+  if (statement->awaits_preparation) return bind_moved_statement(message.statement_name, body);
   activity_.show_statement(statement->label);
   RETURN_IF_ERROR(check_not_draining(*statement));
   if (message.parameters.size() != statement->parameter_types.size()) {
@@ -421,6 +426,12 @@ EagerTask QueryHandler::bind_portal(std::string_view body) {
     if (parameters) binding.parameters = *std::move(parameters);
   }
   return complete_binding(std::move(binding));
+}
+
+Task<Status> QueryHandler::bind_moved_statement(std::string_view name, std::string_view body) {
+  CO_RETURN_IF_ERROR(co_await session_.prepare_moved_statement(name));
+  CO_COMPLETE(bind_portal(body));
+  co_return Status();
 }
 
 Result<std::vector<Value>> QueryHandler::read_parameters(const Binding& binding,
@@ -485,6 +496,7 @@ Status QueryHandler::add_portal(const Binding& binding, const std::shared_ptr<Po
   portal->result_formats.assign(message.result_formats.entries.begin(),
                                 message.result_formats.entries.end());
   RETURN_IF_ERROR(session_.add_portal(message.portal_name, portal));
+  if (proxied_ != nullptr && message.portal_name.empty()) proxied_->set_has_open_portal(true);
   is_bind_complete_deferred_ = !portal->description_status && message.portal_name.empty();
   if (!is_bind_complete_deferred_) append_empty_message(output_, EmptyMessage::kBindComplete);
   return {};
@@ -502,6 +514,7 @@ EagerTask QueryHandler::describe_target(std::string_view body) {
 }
 
 Task<Status> QueryHandler::describe_statement(std::string_view name) {
+  if (proxied_ != nullptr) CO_RETURN_IF_ERROR(co_await session_.prepare_moved_statement(name));
   CO_ASSIGN_OR_RETURN(auto statement, session_.find_statement(name));
   const bool has_result = !statement->result_columns.empty();
   const bool can_redescribe =
@@ -514,6 +527,8 @@ Task<Status> QueryHandler::describe_statement(std::string_view name) {
       const auto current = co_await session_.prepare(statement->sql, statement->declared_types);
       if (current && (*current)->result_columns == statement->result_columns &&
           record_redescribed_types(*statement, **current)) {
+        // The client now has two descriptions, and only this process knows both.
+        session_.bind_to_server();
         statement = *current;
         columns = statement->result_columns;
       }
@@ -586,6 +601,8 @@ Task<Status> QueryHandler::run_portal(std::shared_ptr<Portal> shared_portal,
   }
   const std::string tag = activity_.complete_execution(portal, row_count);
   if (!portal.get_result_columns().empty() || tag.empty()) portal.allow_next_run();
+  if (proxied_ != nullptr && (ends_query || session_.find_portal("") == shared_portal))
+    proxied_->set_has_open_portal(false);
   if (ends_query) CO_COMPLETE(finish_implicit_transaction());
   append_completion(tag);
   co_return Status();
@@ -747,6 +764,7 @@ void QueryHandler::append_ready() {
   for (const ParameterChange& change : session_.take_parameter_changes()) {
     append_parameter_status(output_, change.name, change.value);
   }
+  if (proxied_ != nullptr) proxied_->append_report(output_, descriptions_);
   append_ready_for_query(output_, std::to_underlying(session_.get_transaction_status()));
   if (!block_statements_.empty() &&
       session_.get_transaction_status() != TransactionStatus::kInBlock)
@@ -754,6 +772,12 @@ void QueryHandler::append_ready() {
   is_skipping_ = false;
   is_awaiting_query_ = true;
   session_.set_implicit_block(false);
+}
+
+void QueryHandler::append_refusal(const Error& error) {
+  const bool has_commit =
+      activity_.make_final_error(error).code == ErrorCode::kCommitOutcomeUnknown;
+  if (!has_commit) proxied_->append_refusal(output_, error, refuses_statements_);
 }
 
 Task<> QueryHandler::report_error(const Error& error) {

@@ -19,6 +19,8 @@
 
 namespace fenceline {
 
+class ProxiedSession;
+
 /// Runs PostgreSQL's simple and extended query protocols for one authenticated connection.
 class QueryHandler {
  public:
@@ -32,6 +34,10 @@ class QueryHandler {
         activity_(activity),
         runtime_(runtime),
         is_draining_(is_draining) {}
+
+  /// Precedes `run` on a connection from `fenceline proxy`.
+  void set_proxied_session(ProxiedSession& proxied) { proxied_ = &proxied; }
+  StatementDescriptions& get_descriptions() { return descriptions_; }
 
   /// Returns when the client leaves, or with the error that ends the connection.
   Task<Status> run();
@@ -59,6 +65,8 @@ class QueryHandler {
   Status add_statement(const pgwire::ParseMessage& message,
                        std::shared_ptr<const PreparedStatement> statement);
   EagerTask bind_portal(std::string_view body);
+  /// The case of `bind_portal` in which the statement `awaits_preparation`.
+  Task<Status> bind_moved_statement(std::string_view name, std::string_view body);
   /// The cases of `bind_portal` that wait, plan or fail.
   Task<Status> complete_binding(Binding binding);
   /// `current` is the statement of `binding`, or that with the current types.
@@ -96,6 +104,8 @@ class QueryHandler {
   void append_completion(std::string_view tag);
   void append_notices();
   void append_ready();
+  /// Tells a proxy if another server can repeat the request that has failed with `error`.
+  void append_refusal(const Error& error);
   Task<> report_error(const Error& error);
 
   ClientSocket& socket_;
@@ -104,6 +114,8 @@ class QueryHandler {
   ConnectionActivity& activity_;
   const Runtime& runtime_;
   const std::atomic<bool>& is_draining_;
+  /// Null for a direct connection.
+  ProxiedSession* proxied_ = nullptr;
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
   /// Whether the last message has bound the unnamed portal, whose Execute would fail without a

@@ -145,7 +145,8 @@ class Server {
     spawn_task(control_loop_.get_executor(), follow_user_changes(*services_));
     if (filler_) run_task(wait_for_pool());
     signal_thread = {};
-    sql_listener_->open_sessions(*services_, identity.peer_secret);
+    sql_listener_->open_sessions(*services_, identity.peer_secret,
+                                 [this] { return replication_->get_sql_addresses(); });
     spdlog::info("ready: listen={} lsn={} query_memory={}MiB", options_.sql_address,
                  catalog_->get_snapshot()->get_lsn(), get_memory_budget() >> 20);
     return {};

@@ -5,6 +5,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -13,8 +14,13 @@
 #include "common/cryptography.h"
 #include "common/database_name.h"
 #include "common/metrics.h"
+#include "common/time_slice.h"
 #include "pgwire/backend_messages.h"
+#include "pgwire/proxy_messages.pb.h"
+#include "pgwire/proxy_protocol.h"
 #include "server/client_handshake.h"
+#include "server/login_token.h"
+#include "server/proxied_session.h"
 #include "server/query_handler.h"
 #include "sql/query/setting_values.h"
 #include "sql/session/login.h"
@@ -26,6 +32,8 @@ using namespace std::chrono_literals;
 using namespace pgwire;
 
 constexpr Duration kHandshakeTimeout = 30s;
+/// How long a stopping server waits for the proxies to notice that, and to close their connections.
+constexpr Duration kProxyDepartureTimeout = 1s;
 constexpr std::string_view kProtocolOptionPrefix = "_pq_.";
 
 std::string find_parameter(const StartupMessage& startup, std::string_view name) {
@@ -80,16 +88,20 @@ Status apply_parameters(Session& session, const StartupMessage& startup) {
 void negotiate_protocol(std::string& output, const StartupMessage& startup) {
   std::vector<std::string> unknown_options;
   for (const auto& [name, value] : startup.parameters) {
-    if (name.starts_with(kProtocolOptionPrefix)) unknown_options.push_back(name);
+    if (name.starts_with(kProtocolOptionPrefix) && name != kPortParameter &&
+        name != kTokenParameter)
+      unknown_options.push_back(name);
   }
   if (startup.minor_version > 0 || !unknown_options.empty())
     append_protocol_negotiation(output, unknown_options);
 }
 
+/// `token` is empty unless a proxy has sent one. Assigns `client_key`.
 Task<Result<UserDefinition>> authenticate_user(ClientSocket& socket,
                                                const SessionServices& services,
-                                               const std::string& user,
-                                               const std::string& cluster_secret) {
+                                               const std::string& user, const std::string& token,
+                                               const std::string& cluster_secret,
+                                               std::string& client_key) {
   const auto make_read_error = [](const Error& cause) {
     return make_error(ErrorCode::kCannotConnectNow, "cannot read the list of users: {}",
                       cause.message);
@@ -97,8 +109,14 @@ Task<Result<UserDefinition>> authenticate_user(ClientSocket& socket,
   const auto login = co_await find_login(services, user);
   if (!login) co_return make_read_error(login.error());
   const UserDefinition verified = login->value_or(UserDefinition());
-  CO_RETURN_IF_ERROR(
-      co_await authenticate_client(socket, user, verified.scram_verifier, cluster_secret));
+  if (token.empty()) {
+    CO_ASSIGN_OR_RETURN(client_key, co_await authenticate_client(
+                                        socket, user, verified.scram_verifier, cluster_secret));
+  } else {
+    CO_ASSIGN_OR_RETURN(client_key, open_login_token(token, cluster_secret, user,
+                                                     verified.scram_verifier, absl::Now()));
+    append_authentication(socket.get_output(), AuthenticationStep::kOk, "");
+  }
   // The client can delay the exchange until after NOLOGIN or a change of the password.
   const auto current = co_await find_login(services, user);
   if (!current) co_return make_read_error(current.error());
@@ -129,8 +147,10 @@ Status SqlListener::listen() {
   return {};
 }
 
-void SqlListener::open_sessions(const SessionServices& services, std::string cluster_secret) {
+void SqlListener::open_sessions(const SessionServices& services, std::string cluster_secret,
+                                std::function<std::vector<std::string>()> list_servers) {
   cluster_secret_ = std::move(cluster_secret);
+  list_servers_ = std::move(list_servers);
   services_ = &services;
 }
 
@@ -156,8 +176,13 @@ Task<> SqlListener::serve_connection(TcpSocket connection) {
 
 Task<Status> SqlListener::serve_client(ClientSocket& socket) {
   socket.set_deadline(make_deadline(kHandshakeTimeout));
-  CO_ASSIGN_OR_RETURN(const InitialMessage message,
+  CO_ASSIGN_OR_RETURN(InitialMessage message,
                       co_await read_startup_message(socket, tls_, handshake_pool_));
+  while (std::holds_alternative<StatusRequest>(message)) {
+    append_server_status(socket.get_output());
+    if (is_time_slice_over()) co_await yield_time_slice();
+    CO_ASSIGN_OR_RETURN(message, co_await read_startup_message(socket, tls_, handshake_pool_));
+  }
   if (const auto* key = std::get_if<CancelKey>(&message)) {
     cancel_statement(*key);
     co_return Status();
@@ -189,8 +214,12 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
                            key.process_id};
   if (identity.database.empty()) identity.database = identity.user;
   negotiate_protocol(socket.get_output(), startup);
+  const std::string port = find_parameter(startup, kPortParameter);
+  const std::string token = port.empty() ? "" : find_parameter(startup, kTokenParameter);
+  std::string client_key;
   CO_ASSIGN_OR_RETURN(const UserDefinition user,
-                      co_await authenticate_user(socket, services, identity.user, cluster_secret_));
+                      co_await authenticate_user(socket, services, identity.user, token,
+                                                 cluster_secret_, client_key));
   identity.login_id = user.id;
   identity.is_superuser_at_login = user.is_superuser;
   if (identity.database != kDatabaseName) {
@@ -206,11 +235,21 @@ Task<Status> SqlListener::run_session(ClientSocket& socket, const SessionService
   CO_RETURN_IF_ERROR(session.set_role_defaults(user.settings));
   CO_RETURN_IF_ERROR(apply_parameters(session, startup));
   ConnectionActivity activity(socket, session, *services.activity);
+  std::optional<ProxiedSession> proxied;
   QueryHandler handler(socket, session, activity, runtime_, is_draining_);
+  if (!port.empty()) {
+    handler.set_proxied_session(proxied.emplace(session, services, port == kReadPort, list_servers_,
+                                                cluster_secret_, std::move(client_key)));
+    if (!token.empty()) {
+      socket.set_deadline(make_deadline(kHandshakeTimeout));
+      CO_RETURN_IF_ERROR(co_await proxied->restore_state(socket, handler.get_descriptions()));
+      socket.set_deadline(kNoDeadline);
+    }
+  }
   {
     const std::scoped_lock lock(mutex_);
     CO_RETURN_IF_ERROR(check_session_limit());
-    sessions_[key.process_id] = {key.secret, &session, &handler};
+    sessions_[key.process_id] = {key.secret, &session, &handler, proxied ? &*proxied : nullptr};
   }
   const absl::Cleanup unregister = [&] {
     const std::scoped_lock lock(mutex_);
@@ -242,9 +281,35 @@ bool SqlListener::are_all_sessions_idle() {
                              [](const auto& entry) { return entry.second.handler->is_idle(); });
 }
 
+bool SqlListener::has_movable_session() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(sessions_, [](const auto& entry) {
+    return entry.second.proxied != nullptr && entry.second.proxied->can_move();
+  });
+}
+
+void SqlListener::append_server_status(std::string& output) const {
+  using proto::ServerStatus;
+  ServerStatus status;
+  status.set_zone(options_.replication.zone);
+  const SessionServices* services = services_;
+  if (is_draining_) {
+    status.set_role(ServerStatus::STOPPING);
+  } else if (services != nullptr && services->replication.check_staleness()) {
+    const ServerRole role = services->replication.get_role();
+    status.set_role(role == ServerRole::kPrimary   ? ServerStatus::PRIMARY
+                    : role == ServerRole::kStandby ? ServerStatus::STANDBY
+                                                   : ServerStatus::REPLICA);
+  }
+  append_frame(output, kServerStatusType, status.SerializeAsString());
+}
+
 Task<> SqlListener::drain(Deadline deadline) {
   services_ = nullptr;
   is_draining_ = true;
+  // A proxy cannot tell whether a write has run if the connection closes while it sends one.
+  const Deadline departure_deadline = std::min(deadline, make_deadline(kProxyDepartureTimeout));
+  while (has_movable_session() && Clock::now() < departure_deadline) co_await sleep_for(1ms);
   while (!are_all_sessions_idle() && Clock::now() < deadline) co_await sleep_for(1ms);
 }
 

@@ -3,8 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "pgwire/frontend_messages.h"
 #include "server/client_socket.h"
@@ -14,6 +16,7 @@
 
 namespace fenceline {
 
+class ProxiedSession;
 class QueryHandler;
 class Session;
 
@@ -26,7 +29,9 @@ class SqlListener {
 
   /// Clients get 57P03 until `open_sessions`.
   [[nodiscard]] Status listen();
-  void open_sessions(const SessionServices& services, std::string cluster_secret);
+  /// `list_servers` returns the SQL addresses of the cluster, and is thread-safe.
+  void open_sessions(const SessionServices& services, std::string cluster_secret,
+                     std::function<std::vector<std::string>()> list_servers);
 
   /// Refuses new clients and transactions, and returns once no statement or transaction is in
   /// progress, or at `deadline`.
@@ -42,6 +47,8 @@ class SqlListener {
     std::int32_t secret = 0;
     Session* session = nullptr;
     const QueryHandler* handler = nullptr;
+    /// Null for a direct connection.
+    const ProxiedSession* proxied = nullptr;
   };
 
   Task<> serve_connection(TcpSocket connection);
@@ -52,6 +59,8 @@ class SqlListener {
   Status check_session_limit() const;
   void cancel_statement(const pgwire::CancelKey& key);
   bool are_all_sessions_idle();
+  bool has_movable_session();
+  void append_server_status(std::string& output) const;
 
   const ServerOptions& options_;
   const TlsIdentity* tls_;
@@ -59,6 +68,7 @@ class SqlListener {
   HandshakePool handshake_pool_{tls_ != nullptr ? options_.io_thread_count : 0,
                                 std::max(options_.max_connection_count, kMinHandshakeQueueSize)};
   std::string cluster_secret_;
+  std::function<std::vector<std::string>()> list_servers_;
   std::atomic<const SessionServices*> services_ = nullptr;
   std::atomic<bool> is_draining_ = false;
   std::atomic<std::uint32_t> last_process_id_ = 0;

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstddef>
+#include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,6 +13,8 @@
 #include "sql/session/prepared_statement.h"
 
 namespace fenceline {
+
+struct StateChange;
 
 inline bool is_declared(std::span<const DataType> declared_types, std::size_t index) {
   return index < declared_types.size() && declared_types[index].id != TypeId::kUnknown;
@@ -41,6 +46,9 @@ struct StatementDescription {
 /// 45,000 parameters, which is several thousand texts.
 class StatementDescriptions {
  public:
+  /// Of its entries in the state of a session. See sql/session/session_transfer.h.
+  static constexpr std::string_view kKeyPrefix = "d";
+
   explicit StatementDescriptions(std::shared_ptr<MemoryAccount> account) {
     memory_.set_account(std::move(account));
   }
@@ -50,6 +58,12 @@ class StatementDescriptions {
   /// Returns null if `sql` was not described. The result is valid until the next call.
   const StatementDescription* find_description(std::string_view sql);
 
+  bool can_move() const { return can_move_; }
+  /// Appends all descriptions at the first call, and later those that have changed.
+  void export_changes(std::vector<StateChange>& changes);
+  /// Errors: kProtocolViolation; kOutOfMemory.
+  [[nodiscard]] Status import_entry(std::string_view key, std::string_view value);
+
  private:
   struct Generation {
     /// By the hash of the text.
@@ -57,11 +71,17 @@ class StatementDescriptions {
     std::size_t memory_size = 0;
   };
 
+  const StatementDescription* find_by_hash(std::uint64_t hash);
+  Status store_description(std::uint64_t hash, StatementDescription description);
+
   /// A use moves a description from `previous_` to `current_`, which replaces `previous_` when
   /// full.
   Generation current_;
   Generation previous_;
   MemoryReservation memory_{"statement descriptions"};
+  bool can_move_ = true;
+  /// The hashes of the texts that the next export includes. Absent before the first one.
+  std::optional<absl::flat_hash_set<std::uint64_t>> changed_hashes_;
 };
 
 }  // namespace fenceline

@@ -1,6 +1,6 @@
 # Every build compiles the fuzzers. Only the AddressSanitizer build links them with libFuzzer.
 add_library(fenceline_fuzzer STATIC fuzzer.cpp)
-target_link_libraries(fenceline_fuzzer PUBLIC fenceline_pgwire fenceline_sql_copy fenceline_sql_ddl
+target_link_libraries(fenceline_fuzzer PUBLIC fenceline_pgwire fenceline_proxy fenceline_sql_copy fenceline_sql_ddl
                       fenceline_sql_dialect fenceline_sql_engine fenceline_sql_lookup
                       fenceline_sql_session fenceline_transfer duckdb)
 target_include_directories(fenceline_fuzzer PUBLIC "${PROJECT_SOURCE_DIR}/tests")
@@ -22,7 +22,7 @@ foreach(source IN LISTS sources)
   add_dependencies(fuzzers ${name})
 endforeach()
 
-foreach(library block_storage catalog common log object_store pgwire schema sql_copy sql_ddl
+foreach(library block_storage catalog common log object_store pgwire proxy schema sql_copy sql_ddl
                 sql_dialect sql_engine sql_lookup sql_query sql_session transfer)
   target_compile_options(fenceline_${library} PRIVATE
                          -fsanitize-coverage=inline-8bit-counters,pc-table,trace-cmp)

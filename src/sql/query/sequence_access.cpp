@@ -31,6 +31,11 @@ void SessionSequences::record_value(TableId sequence, std::int64_t value, bool i
   if (is_generated) values_->last_sequence = sequence;
 }
 
+std::map<TableId, std::int64_t> SessionSequences::list_values() const {
+  const std::scoped_lock lock(values_->mutex);
+  return values_->by_sequence;
+}
+
 TableId SessionSequences::get_last_sequence() const {
   const std::scoped_lock lock(values_->mutex);
   return values_->last_sequence;

@@ -22,6 +22,7 @@ class SessionSequences {
   /// `is_generated` is false for setval(), which does not select the sequence of lastval().
   void record_value(TableId sequence, std::int64_t value, bool is_generated);
   std::optional<std::int64_t> find_value(TableId sequence) const;
+  std::map<TableId, std::int64_t> list_values() const;
   /// The sequence of lastval().
   TableId get_last_sequence() const;
   void discard_values();

@@ -147,6 +147,13 @@ class CopyPortal final : public SessionPortal, public CopyTransfer {
     input_ = std::make_unique<CopyInput>(context_, session_.planner, session_.services.runtime);
     CO_RETURN_IF_ERROR(co_await input_->start(copy_, partition_name));
     if (!is_binary()) co_return Status();
+    // The two checks below do not know what other servers have described.
+    if (session_.has_moved &&
+        session_.login_structure_lsn != context_.get_newest_snapshot().get_structure_lsn()) {
+      co_return make_error(ErrorCode::kAdminShutdown,
+                           "a binary COPY cannot follow both a change of the primary and a "
+                           "structure change; reconnect and retry");
+    }
     CO_RETURN_IF_ERROR(co_await session_.transaction.get_described_tables().check_binary_copy(
         context_, copy_, table, initial_definition));
     const TableDefinition& definition = *table.version->definition;

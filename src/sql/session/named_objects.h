@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -47,6 +48,7 @@ class NamedObjects {
     }
     RETURN_IF_ERROR(memory_.resize(total_size_ + size));
     total_size_ += size;
+    ++change_count_;
     entries_.emplace(name, Entry{std::move(object), size});
     return {};
   }
@@ -59,6 +61,15 @@ class NamedObjects {
   }
 
   bool has_named_objects() const { return !entries_.empty(); }
+  std::size_t get_named_count() const { return entries_.size(); }
+  /// Increases whenever the named objects change.
+  std::uint64_t get_change_count() const { return change_count_; }
+  const std::shared_ptr<T>& get_unnamed_object() const { return unnamed_; }
+
+  /// `visit` takes a name and its object.
+  void visit_named_objects(auto visit) const {
+    for (const auto& [name, entry] : entries_) visit(name, entry.object);
+  }
 
   std::vector<std::shared_ptr<T>> list_named_objects() const {
     std::vector<std::shared_ptr<T>> objects;
@@ -73,12 +84,14 @@ class NamedObjects {
       unnamed_memory_.shrink(0);
     } else if (const auto node = entries_.extract(name)) {
       total_size_ -= node.mapped().size;
+      ++change_count_;
       memory_.shrink(total_size_);
     }
   }
 
   void remove_named_if(auto predicate) {
     if (entries_.empty()) return;
+    ++change_count_;
     absl::erase_if(entries_, [&](const auto& entry) {
       const bool is_removed = predicate(*entry.second.object);
       if (is_removed) total_size_ -= entry.second.size;
@@ -101,6 +114,7 @@ class NamedObjects {
   std::shared_ptr<T> unnamed_;
   absl::flat_hash_map<std::string, Entry> entries_;
   std::size_t total_size_ = 0;
+  std::uint64_t change_count_ = 0;
   MemoryReservation memory_;
   MemoryReservation unnamed_memory_;
 };

@@ -1,6 +1,9 @@
 #include "sql/session/query_classification.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
+#include <array>
 #include <initializer_list>
 
 #include "sql/query/lexer.h"
@@ -68,6 +71,14 @@ bool has_write_keywords(std::string_view sql) {
     follows_for = token.is_keyword("for");
   }
   return false;
+}
+
+bool uses_process_ids(std::string_view sql) {
+  // The first test is cheap enough for the longest statement.
+  if (!sql.contains("g_") && !sql.contains("G_")) return false;
+  return std::ranges::any_of(
+      std::array{"pg_backend_pid", "pg_stat_activity", "pg_locks"},
+      [&](std::string_view name) { return absl::StrContainsIgnoreCase(sql, name); });
 }
 
 }  // namespace fenceline

@@ -20,4 +20,7 @@ bool is_commit_lsn_query(std::string_view sql);
 /// Whether `sql` is a row change or has a locking clause, judged by its keywords.
 bool has_write_keywords(std::string_view sql);
 
+/// Whether `sql` names a function or a view that returns process IDs, which only one server knows.
+bool uses_process_ids(std::string_view sql);
+
 }  // namespace fenceline

@@ -2,7 +2,9 @@
 
 #include <absl/strings/match.h>
 
+#include "catalog/catalog.h"
 #include "sql/session/session_state.h"
+#include "sql/session/session_transfer.h"
 #include "sql/session/statement_binding.h"
 
 namespace fenceline {
@@ -26,6 +28,19 @@ Status Session::set_parameter(std::string_view name, std::string_view value) {
   // application_name replaces every byte that is not ASCII.
   if (!absl::EqualsIgnoreCase(name, "application_name")) RETURN_IF_ERROR(validate_text(value));
   return state_->settings.set_initial(name, value);
+}
+
+void Session::attach_to_proxy(bool is_read_port) {
+  state_->is_proxied = true;
+  state_->is_read_port = is_read_port;
+  state_->login_structure_lsn = state_->services.catalog.get_snapshot()->get_structure_lsn();
+}
+
+void Session::bind_to_server() { state_->is_bound_to_server = true; }
+
+Task<Status> Session::prepare_moved_statement(std::string_view name) {
+  state_->start_statement();
+  return fenceline::prepare_moved_statement(*state_, std::string(name));
 }
 
 void Session::set_client_check(std::function<Status()> check) {

@@ -47,6 +47,15 @@ class Session {
   /// Sets a start-up parameter, which RESET restores.
   [[nodiscard]] Status set_parameter(std::string_view name, std::string_view value);
 
+  /// Precedes the first statement of a session that can move. With `is_read_port`, the session
+  /// behaves as on a replica on every server, so that a repeated statement changes nothing.
+  void attach_to_proxy(bool is_read_port);
+  /// The session never moves after this call.
+  void bind_to_server();
+  /// For session_transfer.h, like the next one.
+  SessionState& get_state() { return *state_; }
+  Task<Status> prepare_moved_statement(std::string_view name);
+
   /// A commit calls `check` last before its proposal, with all its locks, and fails if that does.
   void set_client_check(std::function<Status()> check);
   /// Reports statements and transactions to `backend`, unless it is null.

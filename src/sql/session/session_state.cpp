@@ -56,7 +56,7 @@ void SessionState::start_statement() {
 }
 
 void SessionState::update_server_values() {
-  const bool is_primary = services.replication.get_role() == ServerRole::kPrimary;
+  const bool is_primary = !is_read_port && services.replication.get_role() == ServerRole::kPrimary;
   was_primary_ |= is_primary;
   settings.set_server_values(
       !is_primary, authorization_ ? authorization_->is_superuser : identity.is_superuser_at_login);

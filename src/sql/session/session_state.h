@@ -65,6 +65,15 @@ struct SessionState {
   std::vector<Notice> notices;
   /// See `Session::set_implicit_block`.
   bool is_implicit_block = false;
+  /// See `Session::attach_to_proxy` and `Session::bind_to_server`.
+  bool is_proxied = false;
+  bool is_read_port = false;
+  bool is_bound_to_server = false;
+  /// Whether the session began on another server, and the structure LSN at that time.
+  bool has_moved = false;
+  Lsn login_structure_lsn;
+  /// The calls of `prepare_moved_statement` in progress.
+  int moved_preparation_depth = 0;
   /// Shared by the cursors WITH HOLD, so that a session takes at most one file descriptor for them.
   std::weak_ptr<SpillFile> cursor_file;
   /// After the members that its portals use until they are destroyed.

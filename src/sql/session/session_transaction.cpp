@@ -47,6 +47,24 @@ Status SessionTransaction::check_in_block(std::string_view command) const {
                     command);
 }
 
+std::optional<SessionTransaction::Progress> SessionTransaction::find_movable_progress() const {
+  const bool has_timeout = status_ != TransactionStatus::kIdle &&
+                           settings_.get_current()->transaction_timeout.count() != 0;
+  if (writer_ || pinned_snapshot_ || has_savepoints() || portals_.has_named_objects() ||
+      constraint_modes_.default_mode || !constraint_modes_.named_modes.empty() || has_timeout) {
+    return std::nullopt;
+  }
+  return Progress{status_, start_time_, has_taken_snapshot_, follows_commit_, last_commit_lsn_};
+}
+
+void SessionTransaction::restore_progress(const Progress& progress) {
+  status_ = progress.status;
+  start_time_ = progress.start_time;
+  has_taken_snapshot_ = progress.has_taken_snapshot;
+  follows_commit_ = progress.follows_commit;
+  last_commit_lsn_ = progress.last_commit_lsn;
+}
+
 void SessionTransaction::record_statement_start(absl::Time time) {
   if (!start_time_) start_time_ = time;
   if (backend_) backend_->begin_statement(time);

@@ -29,6 +29,15 @@ class SessionSequences;
 /// Only a transaction that writes has a `Transaction`.
 class SessionTransaction {
  public:
+  /// All that a transaction has if it has only read, each time from a new snapshot.
+  struct Progress {
+    TransactionStatus status = TransactionStatus::kIdle;
+    std::optional<absl::Time> start_time;
+    bool has_taken_snapshot = false;
+    bool follows_commit = false;
+    Lsn last_commit_lsn;
+  };
+
   SessionTransaction(const SessionServices& services, SettingsState& settings,
                      SessionSequences& sequences, const Interruption& interruption,
                      std::int32_t process_id);
@@ -44,6 +53,11 @@ class SessionTransaction {
   Lsn get_last_commit_lsn() const { return last_commit_lsn_; }
   /// Whether a write has committed, and no statement has taken a snapshot or failed since.
   bool follows_commit() const { return follows_commit_; }
+
+  /// Returns nothing if the transaction or a cursor depends on this server.
+  std::optional<Progress> find_movable_progress() const;
+  /// Precedes the first statement.
+  void restore_progress(const Progress& progress);
 
   /// The first statement's start is the transaction's.
   void record_statement_start(absl::Time time);

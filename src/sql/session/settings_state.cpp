@@ -16,14 +16,17 @@ std::size_t measure_text_size(const SessionSettings& settings) {
   return size;
 }
 
+Status check_text_size(const SessionSettings& settings) {
+  if (measure_text_size(settings) <= SettingsState::kMaxTextSize) return {};
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "the parameters of a session cannot exceed {} bytes in total",
+                    SettingsState::kMaxTextSize);
+}
+
 Result<SettingsState::Pointer> make_changed_copy(const SessionSettings& settings, auto change) {
   auto copy = std::make_shared<SessionSettings>(settings);
   RETURN_IF_ERROR(change(*copy));
-  if (measure_text_size(*copy) > SettingsState::kMaxTextSize) {
-    return make_error(ErrorCode::kProgramLimitExceeded,
-                      "the parameters of a session cannot exceed {} bytes in total",
-                      SettingsState::kMaxTextSize);
-  }
+  RETURN_IF_ERROR(check_text_size(*copy));
   return copy;
 }
 
@@ -119,6 +122,14 @@ void SettingsState::end_transaction(bool is_commit) {
   if (version_.current == committed_) return;
   committed_ = add_custom_names(is_commit ? version_.persistent : committed_);
   version_ = {committed_, committed_};
+}
+
+Status SettingsState::replace_versions(const Versions& versions) {
+  for (const Pointer& settings : versions) RETURN_IF_ERROR(check_text_size(*settings));
+  initial_ = versions[0];
+  committed_ = versions[1];
+  version_ = {versions[2], versions[3]};
+  return {};
 }
 
 }  // namespace fenceline

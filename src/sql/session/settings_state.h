@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string_view>
 
@@ -23,6 +24,9 @@ class SettingsState {
     Pointer persistent;
   };
 
+  /// What RESET restores, what a rollback restores, and the two members of `Version`.
+  using Versions = std::array<Pointer, 4>;
+
   explicit SettingsState(SessionSettings initial);
 
   const Pointer& get_current() const { return version_.current; }
@@ -41,6 +45,12 @@ class SettingsState {
   const Version& get_version() const { return version_; }
   void restore(Version version);
   void end_transaction(bool is_commit);
+
+  Versions get_versions() const {
+    return {initial_, committed_, version_.current, version_.persistent};
+  }
+  /// Errors: kProgramLimitExceeded.
+  [[nodiscard]] Status replace_versions(const Versions& versions);
 
  private:
   /// Applies `change`, which maps SessionSettings& to Status, to copies.

@@ -12,6 +12,7 @@
 #include "sql/session/index_build_wait.h"
 #include "sql/session/query_portal.h"
 #include "sql/session/session_state.h"
+#include "sql/session/session_transfer.h"
 #include "sql/session/set_constraints.h"
 #include "sql/session/table_from_query.h"
 #include "sql/session/utility_execution.h"
@@ -241,6 +242,7 @@ Task<Result<StatementPointer>> prepare_new_statement(SessionState& session, std:
   CO_ASSIGN_OR_RETURN(std::shared_ptr<StatementBody> body,
                       co_await parse_body_without_blocking(session, sql, parameter_types));
   CO_RETURN_IF_ERROR(check_statement_allowed(session, body.get()));
+  if (session.is_proxied && uses_process_ids(sql)) session.is_bound_to_server = true;
   auto statement = std::make_shared<PreparedStatement>();
   statement->sql = sql;
   statement->label = make_statement_label(sql);
@@ -258,6 +260,8 @@ Task<Result<StatementPointer>> prepare_new_statement(SessionState& session, std:
         co_await prepare_nested_query(session, creation->query, std::move(parameter_types)));
     statement->parameter_types = source->parameter_types;
   } else if (const auto* command = std::get_if<utility::Statement>(body.get())) {
+    if (const auto* execute = std::get_if<utility::Execute>(command))
+      CO_RETURN_IF_ERROR(co_await prepare_moved_statement(session, execute->name));
     CO_ASSIGN_OR_RETURN(statement->result_columns, describe_utility(session, *command));
     if (const auto* cursor = std::get_if<utility::DeclareCursor>(command)) {
       CO_ASSIGN_OR_RETURN(
@@ -371,6 +375,7 @@ Task<Result<std::vector<ResultColumn>>> describe_statement(SessionState& session
   CO_RETURN_IF_ERROR(session.transaction.check_not_failed());
   const auto* command = std::get_if<utility::Statement>(statement->body.get());
   if (const auto* execute = std::get_if<utility::Execute>(command)) {
+    CO_RETURN_IF_ERROR(co_await prepare_moved_statement(session, execute->name));
     CO_ASSIGN_OR_RETURN(statement, session.statements.find(execute->name));
   }
   auto* query = std::get_if<PlannedQuery>(statement->body.get());

@@ -12,6 +12,7 @@
 #include "sql/session/held_cursor.h"
 #include "sql/session/lock_execution.h"
 #include "sql/session/session_state.h"
+#include "sql/session/session_transfer.h"
 #include "sql/session/set_constraints.h"
 #include "sql/session/statement_binding.h"
 #include "sql/session/vacuum_execution.h"
@@ -233,6 +234,7 @@ Result<PortalPointer> bind_fetch(SessionState& session, const utility::Fetch& fe
 }
 
 Task<Result<PortalPointer>> bind_execute(SessionState& session, const utility::Execute& command) {
+  CO_RETURN_IF_ERROR(co_await prepare_moved_statement(session, command.name));
   CO_ASSIGN_OR_RETURN(auto statement, session.statements.find(command.name));
   if (command.arguments.size() != statement->parameter_types.size()) {
     co_return make_error(

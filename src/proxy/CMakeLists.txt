@@ -1,0 +1,1 @@
+fenceline_add_library(proxy PUBLIC fenceline_pgwire)
