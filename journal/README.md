@@ -155,6 +155,10 @@ its decision, and [the manual](../README.md#documentation) describes the present
 - [Timing the other interfaces](interfaces.md)
 - [Earlier runs of the fault tests and component benchmarks](earlier-runs.md)
 
+## Clients
+
+- [The proxy](proxy.md)
+
 ## Thresholds and timers
 
 - [The protocol's timers and rare cases](protocol-details.md)

@@ -6,7 +6,6 @@ import urllib.error
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
-
 from support.programs import BIN_DIRECTORY, choose_loopback_host
 from support.server import fetch_metrics, fetch_url
 from support.waiting import wait_until
