@@ -92,7 +92,7 @@ class ClientLogin {
       if (server) {
         excluded.push_back(server);
         link_ = std::make_unique<ServerLink>(server);
-        const Status status = co_await read_challenge(startup);
+        const Status status = co_await read_challenge(startup, excluded);
         if (status || status.error().code == ErrorCode::kInvalidAuthorization) co_return status;
         failure = make_error(ErrorCode::kCannotConnectNow, "the proxy cannot log in at {}: {}",
                              server->address, status.error().message);
@@ -106,10 +106,16 @@ class ClientLogin {
     co_return make_error(ErrorCode::kCannotConnectNow, "the proxy is shutting down");
   }
 
-  Task<Status> read_challenge(const pgwire::StartupMessage& startup) {
+  Task<Status> read_challenge(const pgwire::StartupMessage& startup,
+                              const std::vector<ServerPointer>& excluded) {
+    const auto is_abandoned = [&servers = state_.servers, server = link_->get_server(), excluded] {
+      const TimePoint now = Clock::now();
+      return server->is_silent(now) && servers.choose_server(Port::kRead, excluded, now);
+    };
     const Deadline deadline = make_deadline(kServerLoginTimeout);
     CO_RETURN_IF_ERROR(co_await link_->open_connection(
-        state_.tls, waiter_, encode_startup_message(startup, port_, ""), deadline));
+        state_.tls, std::make_shared<Waiter>(state_.executor, is_abandoned),
+        encode_startup_message(startup, port_, ""), deadline));
     CO_ASSIGN_OR_RETURN(Connection::Message reply, co_await link_->read_reply(deadline));
     std::string messages;
     if (reply.type == 'v') {
@@ -118,6 +124,8 @@ class ClientLogin {
     }
     if (!is_authentication_step(reply, pgwire::AuthenticationStep::kSasl))
       co_return make_error(ErrorCode::kProtocolViolation, "it did not offer SCRAM");
+    // The client's exchange now depends on this server.
+    link_->get_connection().set_waiter(waiter_);
     output_ += messages;
     // Without the mechanism that binds the channel, which for the client ends at the proxy.
     using namespace std::string_view_literals;

@@ -54,8 +54,10 @@ Task<> ignore_cancel_request() { co_return; }
 struct ClientSession::Move {
   static Task<> run(std::shared_ptr<Move> move, ProxyState& state, std::string messages,
                     std::shared_ptr<Waiter> session_waiter) {
-    Status status = co_await move->link->open_connection(
-        state.tls, std::make_shared<Waiter>(state.executor), std::move(messages), move->deadline);
+    const auto waiter = std::make_shared<Waiter>(
+        state.executor, [handle = std::weak_ptr(move)] { return handle.use_count() == 1; });
+    Status status = co_await move->link->open_connection(state.tls, waiter, std::move(messages),
+                                                         move->deadline);
     if (status) status = co_await move->link->finish_login(move->deadline);
     move->outcome = std::move(status);
     session_waiter->wake();

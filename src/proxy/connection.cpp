@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -17,6 +18,7 @@ namespace {
 using asio::ip::tcp;
 
 constexpr std::size_t kReadSize = 64 << 10;
+constexpr Duration kAbandonmentCheckInterval = std::chrono::milliseconds(50);
 
 std::unexpected<Error> make_socket_error(int number) {
   return make_error(ErrorCode::kConnectionFailure, "{}", std::system_category().message(number));
@@ -37,7 +39,7 @@ struct Completion {
 template <typename T>
 Task<Status> wait_for_completion(const Completion<T>& completion, Waiter& waiter,
                                  Deadline deadline) {
-  while (!completion.is_done && Clock::now() < deadline) co_await waiter.wait(deadline);
+  while (!completion.is_done && !waiter.has_expired(deadline)) co_await waiter.wait(deadline);
   if (!completion.is_done) co_return make_error(ErrorCode::kTimeout, "the connection timed out");
   if (completion.error)
     co_return make_error(ErrorCode::kConnectionFailure, "{}", completion.error.message());
@@ -65,7 +67,8 @@ void Waiter::wake() {
 Task<> Waiter::wait(Deadline deadline) {
   if (!is_woken_) {
     boost::system::error_code error;
-    timer_.expires_at(deadline);
+    timer_.expires_at(is_abandoned_ ? std::min(deadline, make_deadline(kAbandonmentCheckInterval))
+                                    : deadline);
     co_await timer_.async_wait(asio::redirect_error(asio::use_awaitable, error));
   }
   is_woken_ = false;
@@ -147,7 +150,7 @@ bool Connection::is_closed_by_peer() {
 }
 
 Task<Status> Connection::wait_until_woken(Deadline deadline) {
-  if (Clock::now() >= deadline)
+  if (readiness_->waiter->has_expired(deadline))
     co_return make_error(ErrorCode::kTimeout, "the connection timed out");
   co_await readiness_->waiter->wait(deadline);
   co_return Status();

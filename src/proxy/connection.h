@@ -4,6 +4,7 @@
 
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -18,7 +19,13 @@ using StreamSocket = asio::generic::stream_protocol::socket;
 /// Lets one task wait for the first of several events.
 class Waiter {
  public:
-  explicit Waiter(const Executor& executor) : timer_(executor) {}
+  /// Once `is_abandoned` returns true, each deadline counts as expired.
+  explicit Waiter(const Executor& executor, std::function<bool()> is_abandoned = {})
+      : timer_(executor), is_abandoned_(std::move(is_abandoned)) {}
+
+  bool has_expired(Deadline deadline) const {
+    return Clock::now() >= deadline || (is_abandoned_ && is_abandoned_());
+  }
 
   /// Ends the current wait, or else the next one.
   void wake();
@@ -26,6 +33,7 @@ class Waiter {
 
  private:
   asio::steady_timer timer_;
+  std::function<bool()> is_abandoned_;
   bool is_woken_ = false;
 };
 

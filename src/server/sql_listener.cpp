@@ -307,10 +307,10 @@ void SqlListener::append_server_status(std::string& output) const {
 Task<> SqlListener::drain(Deadline deadline) {
   services_ = nullptr;
   is_draining_ = true;
+  while (!are_all_sessions_idle() && Clock::now() < deadline) co_await sleep_for(1ms);
   // A proxy cannot tell whether a write has run if the connection closes while it sends one.
   const Deadline departure_deadline = std::min(deadline, make_deadline(kProxyDepartureTimeout));
   while (has_movable_session() && Clock::now() < departure_deadline) co_await sleep_for(1ms);
-  while (!are_all_sessions_idle() && Clock::now() < deadline) co_await sleep_for(1ms);
 }
 
 }  // namespace fenceline
