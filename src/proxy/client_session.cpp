@@ -110,7 +110,7 @@ Task<Status> ClientSession::finish_login(std::unique_ptr<ServerLink> link) {
   // The server knows its role better than the last probe.
   if (port_ == Port::kWrite && !link->report.is_primary()) {
     // The client has done nothing yet, so the session begins on the primary.
-    link->parameter_messages.clear();
+    link->parameters.clear();
     link->report.clear_changes();
     link->report.set_can_move(true);
     CO_RETURN_IF_ERROR(attach_link(std::move(link)));
@@ -366,7 +366,8 @@ Status ClientSession::attach_link(std::unique_ptr<ServerLink> link) {
   waiter_->wake();
   RETURN_IF_ERROR(relay_.attach_server(std::exchange(link_->report, {})));
   relay_.server_input = std::exchange(link_->input, {});
-  relay_.client_output += std::exchange(link_->parameter_messages, {});
+  for (const std::string& body : std::exchange(link_->parameters, {}))
+    relay_.forward_parameter(body);
   if (const auto directory = relay_.take_directory())
     state_.monitor.apply_directory(*directory, link_->is_loopback());
   return {};

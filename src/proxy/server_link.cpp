@@ -55,7 +55,7 @@ Task<Status> ServerLink::finish_login(Deadline deadline) {
     CO_ASSIGN_OR_RETURN(const Connection::Message message, co_await read_reply(deadline));
     const std::string& body = message.body;
     if (message.type == 'S') {
-      pgwire::append_frame(parameter_messages, message.type, body);
+      parameters.push_back(body);
     } else if (message.type == 'K' && body.size() == 2 * sizeof(std::int32_t)) {
       cancel_key = {load_big_endian<std::int32_t>(body.data()),
                     load_big_endian<std::int32_t>(body.data() + sizeof(std::int32_t))};

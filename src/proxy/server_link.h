@@ -1,8 +1,8 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "proxy/connection.h"
 #include "proxy/server_table.h"
@@ -36,7 +36,8 @@ class ServerLink {
   std::string input;
   /// The body of the ErrorResponse, or empty.
   std::string error_response;
-  std::string parameter_messages;
+  /// The body of each ParameterStatus.
+  std::vector<std::string> parameters;
   pgwire::CancelKey cancel_key;
   proto::SessionReport report;
 

@@ -1,5 +1,7 @@
 #include "proxy/session_relay.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 #include "common/assertion.h"
@@ -45,6 +47,16 @@ Status SessionRelay::attach_server(proto::SessionReport report) {
   message_count_ = 0;
   can_move_ = report.can_move();
   return apply_report(report);
+}
+
+bool SessionRelay::record_parameter(std::string_view body) {
+  const std::size_t hash = absl::HashOf(body);
+  return std::exchange(parameter_hashes_[absl::HashOf(body.substr(0, body.find('\0')))], hash) !=
+         hash;
+}
+
+void SessionRelay::forward_parameter(std::string_view body) {
+  if (record_parameter(body)) pgwire::append_frame(client_output, 'S', body);
 }
 
 void SessionRelay::detach_server() {
@@ -197,7 +209,9 @@ Result<SessionRelay::Event> SessionRelay::handle_server_message(char type,
   }
   held_reply_ += message;
   request_.has_result |= !std::string_view("123tTn").contains(type);
-  if (type == 'G') {
+  if (type == 'S') {
+    record_parameter(body);
+  } else if (type == 'G') {
     ++request_.open_copy_count;
     RETURN_IF_ERROR(deliver_all_reply());
   } else if (type == 'E') {
@@ -254,7 +268,11 @@ Status SessionRelay::end_request(std::string_view message) {
 }
 
 void SessionRelay::append_final_error(const Error& error) {
-  if (unread_server_size_ == 0) pgwire::append_error(client_output, error, true);
+  if (unread_server_size_ > 0) return;
+  pgwire::append_error(client_output, error, true);
+  // psycopg reports no SQLSTATE if the connection closes before ReadyForQuery.
+  if (error.code == ErrorCode::kCommitOutcomeUnknown && request_.terminator != 0)
+    pgwire::append_ready_for_query(client_output, 'I');
 }
 
 void SessionRelay::release_buffers() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -46,6 +48,8 @@ class SessionRelay {
 
   /// Begins a server connection, whose login has ended with `report`.
   [[nodiscard]] Status attach_server(proto::SessionReport report);
+  /// Passes a ParameterStatus of that login to the client, unless it already has the value.
+  void forward_parameter(std::string_view body);
   /// Ends it, and returns the request to `client_input`. Requires `can_move`.
   void detach_server();
   /// What the next server needs.
@@ -101,6 +105,8 @@ class SessionRelay {
 
   void begin_client_message(char type);
   Result<Event> handle_server_message(char type, std::string_view message);
+  /// Returns whether the value has changed.
+  bool record_parameter(std::string_view body);
   Status apply_report(proto::SessionReport& report);
   /// Passes `held_reply_` to the client, except what a previous server has already sent.
   Status deliver_reply();
@@ -113,6 +119,8 @@ class SessionRelay {
   std::optional<proto::ServerDirectory> directory_;
   std::map<std::string, std::string> state_;
   std::size_t state_size_ = 0;
+  /// The hash of the last ParameterStatus, by that of its name.
+  absl::flat_hash_map<std::size_t, std::size_t> parameter_hashes_;
   std::uint64_t lsn_ = 0;
   char transaction_status_ = 'I';
   bool can_move_ = false;

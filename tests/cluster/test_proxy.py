@@ -17,6 +17,7 @@ import pytest
 from psycopg import errors
 from support.certificates import create_certificate
 from support.cluster import Cluster
+from support.forced_moves import run_with_forced_moves
 from support.programs import BIN_DIRECTORY, choose_loopback_host
 from support.protocol_messages import SYNC, RawClient, make_bind, make_execute, make_parse
 from support.proxy import Proxy
@@ -376,9 +377,79 @@ def test_refuses_address_that_is_not_loopback():
     assert "only on loopback or a Unix socket" in result.stderr
 
 
+SESSION_SCRIPT = """
+CREATE TABLE items (id serial PRIMARY KEY, price numeric(8, 2), label varchar(9))
+CREATE SEQUENCE other
+INSERT INTO items (price) VALUES (1.5) RETURNING id
+SELECT setval('other', 40)
+SELECT lastval(), currval('other'), currval('items_id_seq'), fenceline_commit_lsn() > 0
+DISCARD SEQUENCES
+SELECT lastval()
+PREPARE add(numeric(8, 2), varchar(9)) AS INSERT INTO items (price, label) VALUES ($1, $2)
+EXECUTE add(2.345, 'two')
+PREPARE add AS SELECT 1
+PREPARE list AS SELECT * FROM items ORDER BY id
+ALTER TABLE items ADD note text
+EXECUTE list
+DEALLOCATE ALL
+EXECUTE list
+SET TimeZone = 'CST-8'
+SET DateStyle = 'ISO, DMY'
+SET search_path = "Quoted name", public
+SELECT set_config('app.tenant', 'a', false)
+SHOW ALL
+SELECT '1/2/2020 10:00'::timestamptz::text, current_setting('app.tenant')
+BEGIN READ ONLY
+SET LOCAL app.tenant = 'local'
+SET app.other = 'discarded'
+SELECT current_setting('app.tenant')
+SET TRANSACTION ISOLATION LEVEL REPEATABLE READ
+SELECT 1
+ROLLBACK
+SELECT current_setting('app.tenant'), current_setting('app.other')
+BEGIN READ ONLY
+DELETE FROM items
+COMMIT AND CHAIN
+SHOW transaction_read_only
+COMMIT
+BEGIN ISOLATION LEVEL REPEATABLE READ
+SHOW transaction_isolation
+UPDATE items SET price = 0
+ROLLBACK
+SELECT pg_advisory_lock(1)
+SELECT pg_advisory_unlock(1)
+SET default_transaction_read_only = on
+DELETE FROM items
+RESET ALL
+SHOW ALL
+DISCARD ALL
+SELECT * FROM items ORDER BY id
+DROP TABLE items
+DROP SEQUENCE other
+""".strip().splitlines()
+
+
+def test_session_that_moves_before_each_statement_equals_direct_one(tmp_path):
+    def run_statement(connection, sql):
+        try:
+            cursor = connection.execute(sql)
+            outcome = cursor.statusmessage, cursor.description and cursor.fetchall()
+        except psycopg.Error as error:
+            outcome = error.sqlstate
+        return sql, outcome, connection.info.transaction_status
+
+    with run_with_forced_moves(tmp_path) as (cluster, proxy):
+        outcomes = []
+        for connect in (cluster.connect, proxy.connect_writer):
+            with connect() as connection:
+                outcomes.append([run_statement(connection, sql) for sql in SESSION_SCRIPT])
+        assert outcomes[1] == outcomes[0]
+        assert proxy.fetch_metric("fenceline_proxy_moves_total") >= len(SESSION_SCRIPT) - 5
+
+
 def test_position_does_not_decrease_on_lagging_replica(start_cluster, tmp_path):
     cluster = start_cluster("--log-delay=300ms")
-    with Proxy(tmp_path, cluster.get_dsn()) as proxy, cluster.connect() as writer:
+    with Proxy(tmp_path, cluster.get_dsn("candidate-1")) as proxy, cluster.connect() as writer:
         writer.execute("CREATE TABLE events (id int)")
         wait_for_servers(proxy, 2)
         with freeze_server(cluster, "replica-1"):
@@ -457,7 +528,7 @@ def test_switchover_and_restarts_fail_no_statement(start_cluster, tmp_path):
         sql = "SELECT count(*) FROM events WHERE writer >= 0 GROUP BY writer ORDER BY writer"
         assert idle.execute(sql).fetchall() == [(counts[0],), (counts[1],)]
         with (
-            pytest.raises(errors.AdminShutdown),
+            pytest.raises(psycopg.OperationalError, match="binary COPY cannot follow"),
             idle.cursor().copy("COPY events FROM STDIN (FORMAT binary)"),
         ):
             pass
@@ -466,7 +537,7 @@ def test_switchover_and_restarts_fail_no_statement(start_cluster, tmp_path):
 def test_takeover_gives_unknown_outcome_only_to_write_in_progress(start_cluster, tmp_path):
     cluster = start_cluster(replicas=0, standbys=1)
     with (
-        Proxy(tmp_path, cluster.get_dsn()) as proxy,
+        Proxy(tmp_path, cluster.get_dsn("candidate-1")) as proxy,
         proxy.connect_writer() as idle,
         proxy.connect_writer() as committing,
         proxy.connect_writer() as in_transaction,
