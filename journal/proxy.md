@@ -36,6 +36,15 @@ None of these was built or measured; each fell to an argument.
 - **Let a stopping server close idle connections.** A write that is sent at that moment has an unknown outcome. The server waits up to 1 s for the proxies to close theirs.
 - **A token of minutes.** An idle client cannot renew it once its server has failed. It lasts a day, is renewed every 10 minutes of use, and ends with a change of the password.
 
+## What tests found
+
+`tests/support/forced_moves.py` refuses each request of a session that can move, and so forces a move before it. The extended protocol's tests, run through that, found two faults:
+
+- The proxy took a Query message for the end of a request, but a server skips it after an error in the extended protocol. Both then waited.
+- Each move sent the client all ParameterStatus messages again. It now sends only changed values.
+
+psycopg reports no SQLSTATE if a connection closes before ReadyForQuery, so the proxy sends one after 08007.
+
 ## Not built yet
 
 1. **Shared connections, and a choice for each statement.** Each client has one server connection, so a move costs a login, and 10,000 clients need as many server connections. The state and its restoration already are what a shared connection needs; the server lacks a message that resets one.
@@ -45,5 +54,6 @@ None of these was built or measured; each fell to an argument.
 4. **Measurements.** Nothing is measured against PgBouncer, with 10,000 connections, or with the benchmark's disturbances. The proxy has one thread, and makes an `epoll_ctl` call for each read.
 5. **Fewer bound sessions.** The definitions that guard a binary COPY do not move, so a moved session is refused one after any structure change. Described enum parameters, and a named statement that was described again after a migration, bind a session.
    `pg_backend_pid` is recognized in a statement's text, and so not within a view. A moved statement is planned again, so its literals follow the current time zone, as after DDL.
+   In a failed transaction, Describe of a moved statement without a result gives 25P02 instead of its description.
 6. **A single connection that the network drops** while the server answers probes ends only by TCP's timeouts. A login whose server freezes during the SCRAM exchange fails after 10 s.
 7. `cluster up --proxy`, `make demo`, a systemd unit, options from a file, a server's `/routable` state in its probe reply, and the client, SQL and history suites through the proxy with a forced move before each statement.

@@ -141,12 +141,14 @@ Result<SessionRelay::Event> SessionRelay::forward_client_input(bool may_begin_re
 void SessionRelay::begin_client_message(char type) {
   request_.is_active = request_.lacks_reply = true;
   request_.has_flush |= type == 'H';
+  request_.is_extended |= std::string_view("PBDEC").contains(type);
   request_.may_commit |= type == 'Q' || type == 'E';
   if (pgwire::is_counted_message(type)) ++message_count_;
   // A server ignores Sync during COPY, so the extended protocol needs another one after it.
   if (type == 'c' || type == 'f') {
     if (request_.open_copy_count-- > 0 && request_.terminator == 'S') request_.terminator = 0;
-  } else if ((type == 'Q' || type == 'S' || type == 'F') && request_.open_copy_count <= 0) {
+  } else if ((type == 'S' || ((type == 'Q' || type == 'F') && !request_.needs_sync)) &&
+             request_.open_copy_count <= 0) {
     request_.terminator = type;
   }
 }
@@ -215,7 +217,9 @@ Result<SessionRelay::Event> SessionRelay::handle_server_message(char type,
     ++request_.open_copy_count;
     RETURN_IF_ERROR(deliver_all_reply());
   } else if (type == 'E') {
-    if (std::exchange(request_.open_copy_count, 0) > 0 && request_.terminator == 'S')
+    const bool has_ignored_sync = std::exchange(request_.open_copy_count, 0) > 0;
+    request_.needs_sync |= request_.is_extended;
+    if (request_.terminator == 'S' ? has_ignored_sync : request_.needs_sync)
       request_.terminator = 0;
     RETURN_IF_ERROR(deliver_all_reply());
     if (body.starts_with("SFATAL")) return Event::kEnd;
@@ -258,9 +262,10 @@ Status SessionRelay::end_request(std::string_view message) {
   transaction_status_ = message.back();
   delivered_reply_.clear();
   ++request_number_;
-  // After a failed COPY, the server can have received the start of the next request.
+  // After an error, the server can have received the start of the next request.
   const bool has_further_messages = *read_count != message_count_;
   request_ = {.is_active = has_further_messages,
+              .needs_sync = has_further_messages,
               .may_commit = has_further_messages,
               .lacks_reply = has_further_messages};
   can_move_ = is_reported_movable_ && !has_further_messages && unread_client_size_ == 0;

@@ -93,6 +93,9 @@ class SessionRelay {
     /// The type of the message that has completed it, or 0.
     char terminator = 0;
     bool has_flush = false;
+    bool is_extended = false;
+    /// After an error in the extended protocol, a server skips all messages up to Sync.
+    bool needs_sync = false;
     bool may_commit = false;
     bool lacks_reply = false;
     /// The CopyInResponse messages minus the CopyDone and CopyFail messages.

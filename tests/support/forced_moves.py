@@ -1,6 +1,7 @@
 """Makes a proxy move each session before every request, unless the session cannot move."""
 
 import contextlib
+import multiprocessing
 import socket
 import socketserver
 import struct
@@ -34,7 +35,7 @@ class RefusingHandler(socketserver.BaseRequestHandler):
             if self.request.recv(8, socket.MSG_PEEK) == TLS_REQUEST:
                 self.request.recv(8)
                 self.request.sendall(b"N")
-            replies = threading.Thread(target=self.pass_replies, args=[upstream])
+            replies = threading.Thread(target=self.pass_replies, args=[upstream], daemon=True)
             replies.start()
             with contextlib.suppress(OSError):
                 while data := self.request.recv(1 << 16):
@@ -71,8 +72,12 @@ def run_with_forced_moves(directory):
         for port in PORTS:
             listener = socketserver.ThreadingTCPServer((host, port), RefusingHandler)
             listener.target = (options["host"], options["port"])
+            listener.daemon_threads = True
             stack.enter_context(listener)
-            threading.Thread(target=listener.serve_forever, args=[0.05]).start()
-            stack.callback(listener.shutdown)
+            # Some calls of psycopg hold the interpreter's lock, which a thread would need.
+            process = multiprocessing.get_context("fork").Process(target=listener.serve_forever)
+            process.start()
+            stack.callback(process.join)
+            stack.callback(process.kill)
         proxy_dsn = make_conninfo(dsn, host=host, port=PORTS[0])
         yield cluster, stack.enter_context(Proxy(directory, proxy_dsn, f"--server={addresses[1]}"))

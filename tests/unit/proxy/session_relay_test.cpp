@@ -112,6 +112,13 @@ TEST(SessionRelay, sends_next_request_only_after_ready) {
   EXPECT_EQ(relay.send_from_client(""), encode_messages("BES"));
 }
 
+TEST(SessionRelay, passes_sync_after_query_that_server_skips) {
+  AttachedRelay relay(Port::kWrite);
+  EXPECT_EQ(relay.send_from_client(encode_messages("PQQSS")), encode_messages("PQ"));
+  relay.send_from_server(encode_messages("E"));
+  EXPECT_EQ(relay.send_from_client(""), encode_messages("QS"));
+}
+
 TEST(SessionRelay, omits_description_that_client_has_and_refuses_another) {
   for (const std::string_view second_description : {"int4", "int8"}) {
     AttachedRelay relay(Port::kRead);
