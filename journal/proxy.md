@@ -38,10 +38,13 @@ None of these was built or measured; each fell to an argument.
 
 ## What tests found
 
-`tests/support/forced_moves.py` refuses each request of a session that can move, and so forces a move before it. The extended protocol's tests, run through that, found two faults:
+`tests/support/forced_moves.py` refuses each request of a session that can move, and so forces a move before it. Run through that, the tests of the extended protocol and of migrated types found three faults:
 
 - The proxy took a Query message for the end of a request, but a server skips it after an error in the extended protocol. Both then waited.
+- Describe gave a moved statement's new parameter types, and the next move kept only the old ones. After a reverted migration, that could misread a binary value. Such a Describe now fails with 0A000.
 - Each move sent the client all ParameterStatus messages again. It now sends only changed values.
+
+Before that last fix, 55 of 76 of those tests passed. The others expect the description or binary value that a direct connection accepts, or a binary COPY after a structure change, where a moved session gets an error.
 
 psycopg reports no SQLSTATE if a connection closes before ReadyForQuery, so the proxy sends one after 08007.
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "common/allocation_guard.h"
@@ -516,6 +517,12 @@ EagerTask QueryHandler::describe_target(std::string_view body) {
 Task<Status> QueryHandler::describe_statement(std::string_view name) {
   if (proxied_ != nullptr) CO_RETURN_IF_ERROR(co_await session_.prepare_moved_statement(name));
   CO_ASSIGN_OR_RETURN(auto statement, session_.find_statement(name));
+  // The next move would keep only the first of two descriptions, and could misread a binary value.
+  if (const auto& moved = statement->moved_description;
+      moved && !std::ranges::equal(statement->parameter_types, moved->parameter_oids, {},
+                                   [](const DataType& type) { return get_type_oid(type); })) {
+    co_return make_changed_result_error(name, "");
+  }
   const bool has_result = !statement->result_columns.empty();
   const bool can_redescribe =
       !name.empty() && statement->declared_types != statement->parameter_types;

@@ -19,7 +19,14 @@ from support.certificates import create_certificate
 from support.cluster import Cluster
 from support.forced_moves import run_with_forced_moves
 from support.programs import BIN_DIRECTORY, choose_loopback_host
-from support.protocol_messages import SYNC, RawClient, make_bind, make_execute, make_parse
+from support.protocol_messages import (
+    SYNC,
+    RawClient,
+    make_bind,
+    make_describe,
+    make_execute,
+    make_parse,
+)
 from support.proxy import Proxy
 from support.server import fetch_url
 from support.waiting import wait_until
@@ -198,6 +205,7 @@ def test_moved_statement_does_not_misread_binary_parameter_of_changed_type(clust
         for _ in range(2):
             with freeze_server(cluster, find_server(cluster, reader)):
                 assert (b"E", b"0A000") in exchange_messages(binary_bind, make_execute())
+            assert (b"E", b"0A000") in exchange_messages(make_describe(b"S", "count"))
             assert one_row in exchange_messages(
                 make_bind("count", parameters=[b"5"]), make_execute()
             )
