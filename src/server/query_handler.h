@@ -20,6 +20,8 @@
 
 namespace fenceline {
 
+class ProxiedSession;
+
 /// Runs PostgreSQL's simple and extended query protocols for one authenticated connection.
 class QueryHandler {
  public:
@@ -36,6 +38,10 @@ class QueryHandler {
         runtime_(runtime),
         is_draining_(is_draining),
         may_have_successor_(may_have_successor) {}
+
+  /// Precedes `run` on a connection from `fenceline proxy`.
+  void set_proxied_session(ProxiedSession& proxied) { proxied_ = &proxied; }
+  StatementDescriptions& get_descriptions() { return descriptions_; }
 
   /// Returns when the client leaves, or with the error that ends the connection.
   Task<Status> run();
@@ -63,6 +69,8 @@ class QueryHandler {
   Status add_statement(const pgwire::ParseMessage& message,
                        std::shared_ptr<const PreparedStatement> statement);
   EagerTask bind_portal(std::string_view body);
+  /// The case of `bind_portal` in which the statement `awaits_preparation`.
+  Task<Status> bind_moved_statement(std::string_view name, std::string_view body);
   /// The cases of `bind_portal` that wait, plan or fail.
   Task<Status> complete_binding(Binding binding);
   /// `current` is the statement of `binding`, or that with the current types.
@@ -102,6 +110,8 @@ class QueryHandler {
   void append_completion(std::string_view tag);
   void append_notices();
   void append_ready();
+  /// Tells a proxy if another server can repeat the request that has failed with `error`.
+  void append_refusal(const Error& error);
   Task<> report_error(const Error& error);
 
   ClientSocket& socket_;
@@ -116,6 +126,8 @@ class QueryHandler {
   bool has_refused_write_ = false;
   bool closes_after_request_ = false;
   TimePoint previous_request_end_time_;
+  /// Null for a direct connection.
+  ProxiedSession* proxied_ = nullptr;
   /// After an error in the extended protocol, messages are ignored until Sync.
   bool is_skipping_ = false;
   /// Whether the last message has bound the unnamed portal, whose Execute would fail without a

@@ -6,6 +6,7 @@
 #include <functional>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "pgwire/frontend_messages.h"
 #include "server/client_socket.h"
@@ -15,6 +16,7 @@
 
 namespace fenceline {
 
+class ProxiedSession;
 class QueryHandler;
 class Session;
 
@@ -27,9 +29,11 @@ class SqlListener {
 
   /// Clients get 57P03 until `open_sessions`.
   [[nodiscard]] Status listen();
+  /// `list_servers` returns the SQL addresses of the cluster, and is thread-safe.
   /// See `QueryHandler` for `may_have_successor`.
   void open_sessions(const SessionServices& services, std::string cluster_secret,
-                     std::function<bool()> may_have_successor);
+                     std::function<bool()> may_have_successor,
+                     std::function<std::vector<std::string>()> list_servers);
 
   /// Refuses new clients and transactions, and returns once no statement or transaction is in
   /// progress, or at `deadline`.
@@ -45,6 +49,8 @@ class SqlListener {
     std::int32_t secret = 0;
     Session* session = nullptr;
     const QueryHandler* handler = nullptr;
+    /// Null for a direct connection.
+    const ProxiedSession* proxied = nullptr;
   };
 
   Task<> serve_connection(TcpSocket connection);
@@ -55,6 +61,8 @@ class SqlListener {
   Status check_session_limit() const;
   void cancel_statement(const pgwire::CancelKey& key);
   bool are_all_sessions_idle();
+  bool has_movable_session();
+  void append_server_status(std::string& output) const;
 
   const ServerOptions& options_;
   const TlsIdentity* tls_;
@@ -63,6 +71,7 @@ class SqlListener {
                                 std::max(options_.max_connection_count, kMinHandshakeQueueSize)};
   std::string cluster_secret_;
   std::function<bool()> may_have_successor_;
+  std::function<std::vector<std::string>()> list_servers_;
   std::atomic<const SessionServices*> services_ = nullptr;
   std::atomic<bool> is_draining_ = false;
   std::atomic<std::uint32_t> last_process_id_ = 0;
