@@ -149,6 +149,9 @@ its decision, and [the manual](../README.md#documentation) describes the present
 - [Release 2 on `month-end`](month-end-baseline.md)
 - [The floor of `month-end`](month-end-floor.md)
 - [`month-end` at full size](month-end-full-size.md)
+- [Disturbances, and release 4 under each](disturbances.md)
+- [Where the time goes](time-tables.md)
+- [Each target's newest figure](targets.md)
 - [Workloads of other shapes](workload-shapes.md)
 - [The ways of sending a lookup](lookup-forms.md)
 - [Reports against PostgreSQL and DuckDB](report-speed.md)

@@ -37,15 +37,12 @@ def test_fails_when_only_the_second_client_gets_a_wrong_answer(cluster, tmp_path
 
     dsn = cluster.dsns["replica-1"]
     with (
-        start_rewriting_proxy(dsn, lambda data: data.replace(b" < $3", b" < $2")) as wrong_dsn,
+        start_rewriting_proxy(dsn, lambda data: data.replace(b" >= $2", b" <  $2")) as wrong_dsn,
         ThreadPoolExecutor() as executor,
     ):
         first, second = executor.map(run_client, range(2), (dsn, wrong_dsn))
     merged = get_report("merge", *sample_options, expected_status=1)
-    assert merged["answers"]["wrong"] + merged["answers"]["failed"] == (
-        second["answers"]["wrong"] + second["answers"]["failed"]
-    )
-    assert first["answers"]["wrong"] == 0 < second["answers"]["wrong"]
+    assert first["answers"]["wrong"] == 0 < second["answers"]["wrong"] == merged["answers"]["wrong"]
 
 
 def is_listening(host, port):
