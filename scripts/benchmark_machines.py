@@ -47,7 +47,8 @@ def get_metrics_url(arguments: argparse.Namespace, host: str) -> str:
     password = urllib.parse.quote(os.environ["FENCELINE_HTTP_PASSWORD"], safe="")
     # A server has no TLS on a loopback HTTP address.
     scheme = "http" if host.startswith("127.") else "https"
-    return f"{scheme}://fenceline:{password}@{format_address(arguments, host, HTTP_PORT_OFFSET)}/metrics"
+    address = format_address(arguments, host, HTTP_PORT_OFFSET)
+    return f"{scheme}://fenceline:{password}@{address}/metrics"
 
 
 def make_store_command(arguments: argparse.Namespace) -> list[str]:
