@@ -62,9 +62,9 @@ no query ended in an error that is not retryable. Times are the portal's p99 in 
 
 ## Weaknesses
 
-- **`misses` has too many lookups**: about 23% in the base load and up to 37% in the peak, although a query causes only 0.10 and 0.03 store reads. Probably corrections and the job keep popular months below 99%.
+- **`misses` has too many lookups**: 23 to 33% in the base load and 13 to 37% in the peak, although a query causes only 0.10 and 0.03 store reads. Probably corrections and the job keep popular months below 99%.
   `resident` errs on the safe side, with a p99 of 3 to 5 ms in the base load, but the p99 of `misses` is too low.
 - `slow-replica` does less harm than the 0.2 to 5 s seen on separate machines. Resends after 50 ms, or the stock client's choice of an idle connection, move load away from it. Its variant with a stalled disk is not built.
 - In the quick form, one bulk connection meets 15% of the store's limit. That is harder than four at the full limit.
-- The quick form's stock client has 1,200 to 1,400 failed reads outside the disturbance, probably all in the cold warm-up.
+- The quick form's stock client has 1,200 to 1,700 failed reads outside the disturbance, probably all in the cold warm-up.
 - `benchmark_machines.py` has run only on loopback addresses, where the metrics have no TLS.
