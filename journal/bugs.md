@@ -46,6 +46,17 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [A01](bugs/bug-A01-limit-loses-rows.md) | LIMIT over GROUP BY, DISTINCT or UNION loses its rows |
 | [A02](bugs/bug-A02-wrong-answers-of-rewrites.md) | Doubled sums, lost rows, a false comparison, the wrong relation and the wrong zone |
 | [A04](bugs/bug-A04-rare-wrong-answers.md) | Rarer wrong answers and false errors |
+| [A101](bugs/bug-A101-report-mixes-time-zone-databases.md) | A report mixes the time zone databases of its owners |
+| [A104](bugs/bug-A104-unread-log-blocks-the-server.md) | An unread log blocks the server |
+| [A106](bugs/bug-A106-descriptor-shortage-deletes-pieces.md) | a shortage of descriptors deleted intact resident files |
+| [A107](bugs/bug-A107-unopened-segment-empties-cache.md) | one segment that could not be created emptied the demand-filled cache |
+| [A110](bugs/bug-A110-budget-ignores-memory-high.md) | The default memory budget ignores `memory.high` |
+| [A111](bugs/bug-A111-one-eagain-disables-io-uring.md) | One EAGAIN from io_uring_enter disables the ring of an I/O thread |
+| [A112](bugs/bug-A112-import-loads-decorations.md) | Import loads the decorations of SQL clients as rows |
+| [A113](bugs/bug-A113-replica-of-a-stopped-backup.md) | A replica of a stopped backup stays ready |
+| [A114](bugs/bug-A114-pool-keeps-the-former-primary.md) | A pool never writes again after a switchover |
+| [A116](bugs/bug-A116-takeover-empties-plan.md) | a slow takeover emptied the residency plan |
+| [A120](bugs/bug-A120-channel-keys-and-three-small-faults.md) | Channels never renew their TLS key, and three smaller faults |
 | [B01](bugs/bug-B01-superuser-in-repeatable-read.md) | A dropped superuser kept its rights in REPEATABLE READ |
 | [B02](bugs/bug-B02-probe-sweep.md) | The start-up sweep deleted a nested database and foreign files |
 | [B03](bugs/bug-B03-incomplete-copy.md) | An incomplete copy was accepted |
@@ -561,6 +572,8 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [P152](bugs/bug-P152-printed-expansion-without-value.md) | A view of release 3 with a JSON expansion and without the word `value` could print with another meaning |
 | [P154](bugs/bug-P154-restore-after-unknown-forward-setval.md) | An open RESTORE repeats values after a forward setval with an unknown outcome |
 | [P155](bugs/bug-P155-another-index-takes-the-awaited-name.md) | CREATE INDEX CONCURRENTLY returns early if another index takes its name |
+| [P156](bugs/bug-P156-import-loads-a-decompressed-copy.md) | Import loads a file of a Databricks job and its decompressed copy |
+| [P157](bugs/bug-P157-backup-accepts-an-equally-long-diverged-log.md) | `backup` accepts a diverged source with an equally long log |
 | [P201, P404](bugs/bug-P201-partition-replaced-in-one-transaction.md) | An import skipped the files of a partition that one transaction had replaced |
 | [P202](bugs/bug-P202-parameter-status-during-copy.md) | A large COPY from Go's lib/pq lost its connection |
 | [P203](bugs/bug-P203-error-after-bind-complete.md) | postgres.js keeps a statement whose result columns have changed |
@@ -573,6 +586,7 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [P303](bugs/bug-P303-backup-lag-follows-wall-clock.md) | The backup's lag is wrong after a takeover by a candidate with another wall clock |
 | [P304](bugs/bug-P304-receivers-of-release-3.md) | A purge misses a table that has received a partition under release 3 |
 | [P305](bugs/bug-P305-printed-view-of-release-3.md) | The printed definition of a view of release 3 gave `value` another meaning |
+| [P351](bugs/bug-P351-backup-accepts-a-shorter-diverged-backup.md) | `backup` accepts a shorter backup of a diverged source |
 | [P401](bugs/bug-P401-received-files-move-during-purge.md) | A purge misses received files that move while it waits for their lock |
 | [P402](bugs/bug-P402-lastval-before-write-of-another-sequence.md) | lastval before a nextval for several rows keeps its first value |
 | [P403](bugs/bug-P403-write-in-correlated-subquery.md) | nextval in a correlated subquery is not ordered with the reads |
