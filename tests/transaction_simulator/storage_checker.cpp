@@ -9,7 +9,7 @@
 namespace fenceline::transaction_simulator {
 namespace {
 
-constexpr RequestOptions kOptions;
+const RequestOptions kOptions;
 
 std::unexpected<Error> make_object_error(const ObjectId& object, std::string_view problem) {
   return make_error(ErrorCode::kCorruptData, "{} {}", format_object_key(object), problem);
