@@ -57,6 +57,7 @@ its decision, and [the manual](../README.md#documentation) describes the present
 - [Second copies without a cliff](second-copies.md)
 - [Warm before visible](staged-data.md)
 - [Failures, slow replicas and moves](failover.md)
+- [The context of a read, and the request to an owner](read-path.md)
 - [Losing a zone in the middle of the job](zone-loss.md)
 - [Which results the memory cache admits](result-admission.md)
 - [Telling the operator what a larger pool would save](pool-sizing.md)

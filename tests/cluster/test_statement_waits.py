@@ -3,7 +3,9 @@
 import json
 
 import pytest
+from support.planned_table import get_metric
 from support.server import fetch_metrics
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.emulator
 
@@ -27,6 +29,8 @@ def test_counts_the_store_reads_of_an_owner_at_the_asking_server(start_cluster):
     table_count = 12
     for index in range(table_count):
         create_table(writer, f"t{index}")
+    for name in ["replica-1", "replica-2"]:
+        wait_until(lambda name=name: get_metric(cluster, name, "fenceline_cache_members") == 2)
     reader = cluster.connect_after(writer)
     reader.execute("SET log_min_duration_statement = 0")
     before = fetch_waits(cluster, "replica-1", "count")
