@@ -60,6 +60,7 @@ its decision, and [the manual](../README.md#documentation) describes the present
 - [Ranking by saved requests](request-ranking.md)
 - [Warm before visible](staged-data.md)
 - [Failures, slow replicas and moves](failover.md)
+- [The context of a read, and the request to an owner](read-path.md)
 - [Losing a zone in the middle of the job](zone-loss.md)
 - [Which results the memory cache admits](result-admission.md)
 - [Telling the operator what a larger pool would save](pool-sizing.md)
