@@ -28,6 +28,10 @@ function(fenceline_add_test name directory)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                 "${PROJECT_BINARY_DIR}/tests")
   add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1)
+  # These take up to 10 minutes under a sanitizer, so they start first.
+  if(name MATCHES "^(pool_)?simulator$")
+    set_tests_properties(${name} PROPERTIES COST 1000)
+  endif()
   # Only these tests stop event loops that have waiting tasks; see leak_suppressions.txt.
   if(NOT name MATCHES "^(cache|pool_simulator|residency|store_contract)$")
     set_tests_properties(${name} PROPERTIES ENVIRONMENT_MODIFICATION LSAN_OPTIONS=unset:)

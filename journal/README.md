@@ -129,6 +129,7 @@ its decision, and [the manual](../README.md#documentation) describes the present
 - [A search for wrong answers with DuckDB's later tests and new query shapes](engine-search.md)
 - [Searching for wrong answers with PostgreSQL's regression suite](regression-search.md)
 - [Running the CI stages side by side](ci-stages.md)
+- [The CI on 8 cores, and the unity build](ci-on-8-cores.md)
 
 ## Reviews
 
