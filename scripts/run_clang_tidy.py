@@ -43,11 +43,19 @@ class Unit:
 
 def split_by_using_declarations(paths: list[Path]) -> Iterator[tuple[Path, ...]]:
     """Another source's use of the same name would hide an unused declaration."""
+    declared_names = {path: set(USING_DECLARATION.findall(path.read_text())) for path in paths}
+    all_declared_names = set().union(*declared_names.values())
     sources = []
-    for path in paths:
-        source = read_source(path)
-        names = source.local_names | set(USING_DECLARATION.findall(path.read_text()))
-        sources.append(dataclasses.replace(source, local_names=names))
+    for source in map(read_source, paths):
+        # A qualified use hides it too.
+        mentioned_names = all_declared_names.intersection(re.split(r"\W+", source.path.read_text()))
+        sources.append(
+            dataclasses.replace(
+                source,
+                local_names=source.local_names | declared_names[source.path],
+                used_names=source.used_names | mentioned_names,
+            )
+        )
     for group in group_sources(sources):
         yield tuple(source.path for source in group)
 
