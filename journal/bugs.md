@@ -20,6 +20,9 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [A117](bugs/bug-A117-purge-reads-every-table.md) | Each `PURGE HISTORY` reads the version of every table | 3 | open | None yet |
 | [A118](bugs/bug-A118-lookups-fail-if-owner-loses-store.md) | When one replica loses the store, a few lookups on the others fail with 40001 | 3 | open | None yet |
 | [A119](bugs/bug-A119-bucket-reader-can-join-pool.md) | Whoever can read the bucket can join the pool, and so can change other users' answers | 3 | open | None yet |
+| [B302](bugs/bug-B302-upload-queue-outlasts-commit.md) | With a low request limit, the uploads of many concurrent loads outlast the commit timeout, and unrelated commits fail with 40001 too | 3 | open | None yet |
+| [B304](bugs/bug-B304-scans-open-no-breaker.md) | On a server that runs only scans, each uncached one waits 4 s in a store outage, instead of failing at once | 3 | open | None yet |
+| [B305](bugs/bug-B305-last-move-waits-for-fill.md) | After replicas join, the last moves of key ranges can wait for minutes behind the fill of the larger plan | 3 | open | `tests/unit/capacity_simulator/simulation_test.cpp` |
 | [F218](bugs/bug-F218-unbounded-recursion-reads-all-rows.md) | A correlated `EXISTS` or a shared join over an unbounded recursion runs until its timeout | 3 | partly fixed | `tests/cluster/test_refused_forms.py::test_any_and_all_end_a_recursion_at_the_deciding_row`; `tests/faults/test_open_bugs.py::test_unbounded_recursion_ends_with_its_answer` (expected failure) |
 | [F915](bugs/bug-F915-https-handshakes-starve-health-checks.md) | A flood of TLS handshakes from the address of a health checker fails some of its checks of `/ready` | 3 | partly fixed | `tests/unit/server/handshake_queue_test.cpp::expected_failure_signs_most_checks_during_an_overload_from_their_source` |
 | [G103](bugs/bug-G103-advisory-locks-beyond-limit.md) | `pg_try_advisory_lock` in a cursor, a correlated subquery or a shared `WITH` query locks more keys than in PostgreSQL | 3 | partly fixed | `tests/cluster/test_sequence_calls.py::test_limit_ends_the_calls_of_advisory_lock_functions`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G103]` (expected failure) |
@@ -69,6 +72,8 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [B10](bugs/bug-B10-non-atomic-store.md) | A store with non-atomic preconditions passed the start-up check |
 | [B11](bugs/bug-B11-local-cluster-privacy.md) | Other local users could read and delete a local cluster |
 | [B12](bugs/bug-B12-catalogs-in-repeatable-read.md) | The catalogs showed the old definition in REPEATABLE READ |
+| [B301](bugs/bug-B301-read-waits-for-uploads.md) | A `SELECT` on the primary waited for other transactions' uploads |
+| [B303](bugs/bug-B303-pause-causes-refusals.md) | A pause of 1.3 s caused refusals far below the request limit |
 | [C01](bugs/bug-C01-dead-client-lock.md) | A dead client's statement kept its table lock |
 | [C02](bugs/bug-C02-timeout-on-stalled-store.md) | A timeout or cancel request waited for a stalled store |
 | [C03](bugs/bug-C03-bad-store-address.md) | One bad address of the store stopped writes |

@@ -21,7 +21,11 @@ class AdmittingTransport final : public HttpTransport {
     const RequestClass request_class = request.options.request_class;
     const TimePoint arrival_time = Clock::now();
     bool is_delayed = false;
-    if (request_class == RequestClass::kUpload) is_delayed = co_await wait_for_upload_quota();
+    if (request_class == RequestClass::kUpload) {
+      const std::uint64_t ticket = controller_.queue_upload(arrival_time);
+      // A lookup can join the read of a writer, so only later uploads wait for its token.
+      if (request.method != "GET") is_delayed = co_await wait_for_upload_quota(ticket);
+    }
     Result<Duration> wait = admit_request(request, arrival_time);
     is_delayed |= !wait || *wait > Duration::zero();
     while (!wait && is_background(request_class) &&
@@ -54,8 +58,7 @@ class AdmittingTransport final : public HttpTransport {
 
  private:
   /// Returns whether it has waited.
-  Task<bool> wait_for_upload_quota() {
-    const std::uint64_t ticket = controller_.queue_upload(Clock::now());
+  Task<bool> wait_for_upload_quota(std::uint64_t ticket) {
     for (bool has_waited = false;; has_waited = true) {
       const Duration wait = controller_.get_upload_wait(ticket, Clock::now());
       if (wait == Duration::zero()) co_return has_waited;

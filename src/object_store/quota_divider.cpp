@@ -127,12 +127,13 @@ std::vector<StoreQuota> QuotaDivider::divide_limit(std::span<const StoreDemand> 
                    std::max(shortfall, unreachable_rate) - deducted_rate, now);
 
   std::vector<StoreQuota> quotas;
+  // A silent server that receives its grant was only paused, so it may borrow as the others do.
+  const StoreQuota silent_quota{.read_rate = kCutOffReadShare * equal_rate,
+                                .is_overloaded = reachable_quotas.back().is_overloaded};
   auto next_quota = reachable_quotas.begin();
   for (const StoreDemand& demand : demands) {
-    StoreQuota& quota = quotas.emplace_back(
-        demand.is_unreachable
-            ? StoreQuota{.read_rate = kCutOffReadShare * equal_rate, .is_overloaded = true}
-            : std::move(*next_quota++));
+    StoreQuota& quota =
+        quotas.emplace_back(demand.is_unreachable ? silent_quota : std::move(*next_quota++));
     quota.request_limit = limit;
     quota.server_count = demands.size();
   }

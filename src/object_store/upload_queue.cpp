@@ -23,7 +23,9 @@ class UploadQueue final : public HttpTransport {
         semaphore_(std::min(kMaxConcurrentUploadCount, file_descriptor_limit / 4)) {}
 
   Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
-    if (request.options.request_class == RequestClass::kUpload) return send_upload(request);
+    // A lookup can join the read of a writer, which must therefore wait for no upload.
+    if (request.options.request_class == RequestClass::kUpload && request.method != "GET")
+      return send_upload(request);
     return inner_->send_request(request);
   }
 

@@ -8,6 +8,7 @@
 #include "common/concurrency.h"
 #include "common/runtime.h"
 #include "object_store/admitting_transport.h"
+#include "object_store/upload_queue.h"
 #include "support/result_matchers.h"
 
 namespace fenceline {
@@ -195,6 +196,18 @@ TEST(AdmittingTransport, refuses_lookup_and_delays_scan_beyond_its_deadline) {
       controller.set_quota({.request_limit = 1000, .read_rate = 1000}, grant_time + delay);
   });
   expect_ok(send_request(RequestClass::kScan));
+}
+
+TEST(AdmittingTransport, sends_the_read_of_a_writer_before_queued_uploads) {
+  AdmissionController controller(100);
+  const auto transport = create_upload_queue(
+      create_admitting_transport(std::make_unique<DeadlineCheckingTransport>(), controller), 1024);
+  // No token arrives before that time.
+  const TimePoint grant_time = Clock::now() + 1h;
+  for (int count = 0; count < 1000; ++count) std::ignore = controller.queue_upload(grant_time);
+  const EventLoop loop("test");
+  const HttpRequest request{.method = "GET", .options = {RequestClass::kUpload}};
+  expect_ok(block_on(loop.get_executor(), transport->send_request(request)));
 }
 
 class KmsThrottlingTransport final : public HttpTransport {

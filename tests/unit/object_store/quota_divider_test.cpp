@@ -31,6 +31,11 @@ RC_GTEST_PROP(QuotaDivider, grants_95_percent_of_the_limit, ()) {
   RC_ASSERT(total_rate < 950.001 && total_rate > 949.999);
 }
 
+TEST(QuotaDivider, lets_a_paused_server_borrow_while_the_lookups_fit) {
+  const std::vector<StoreDemand> demands{{.is_unreachable = true}, {.lookups = 10}, {}};
+  EXPECT_FALSE(QuotaDivider(1000).divide_limit(demands, {}, TimePoint(1h)).front().is_overloaded);
+}
+
 /// The parameter is the number of replicas.
 class ClusterQuotaTest : public testing::TestWithParam<std::size_t> {
  protected:
