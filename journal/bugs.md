@@ -20,6 +20,7 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [A117](bugs/bug-A117-purge-reads-every-table.md) | Each `PURGE HISTORY` reads the version of every table | 3 | open | None yet |
 | [A118](bugs/bug-A118-lookups-fail-if-owner-loses-store.md) | When one replica loses the store, a few lookups on the others fail with 40001 | 3 | open | None yet |
 | [A119](bugs/bug-A119-bucket-reader-can-join-pool.md) | Whoever can read the bucket can join the pool, and so can change other users' answers | 3 | open | None yet |
+| [B104](bugs/bug-B104-cancel-during-takeover.md) | Canceling a statement that waits in the proxy for a takeover closes its connection, and that wait ignores `statement_timeout` | 3 | open | None yet. Kill the primary, send a statement on the write port, and cancel it before the takeover. |
 | [F218](bugs/bug-F218-unbounded-recursion-reads-all-rows.md) | A correlated `EXISTS` or a shared join over an unbounded recursion runs until its timeout | 3 | partly fixed | `tests/cluster/test_refused_forms.py::test_any_and_all_end_a_recursion_at_the_deciding_row`; `tests/faults/test_open_bugs.py::test_unbounded_recursion_ends_with_its_answer` (expected failure) |
 | [F915](bugs/bug-F915-https-handshakes-starve-health-checks.md) | A flood of TLS handshakes from the address of a health checker fails some of its checks of `/ready` | 3 | partly fixed | `tests/unit/server/handshake_queue_test.cpp::expected_failure_signs_most_checks_during_an_overload_from_their_source` |
 | [G103](bugs/bug-G103-advisory-locks-beyond-limit.md) | `pg_try_advisory_lock` in a cursor, a correlated subquery or a shared `WITH` query locks more keys than in PostgreSQL | 3 | partly fixed | `tests/cluster/test_sequence_calls.py::test_limit_ends_the_calls_of_advisory_lock_functions`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G103]` (expected failure) |
@@ -69,6 +70,9 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [B10](bugs/bug-B10-non-atomic-store.md) | A store with non-atomic preconditions passed the start-up check |
 | [B11](bugs/bug-B11-local-cluster-privacy.md) | Other local users could read and delete a local cluster |
 | [B12](bugs/bug-B12-catalogs-in-repeatable-read.md) | The catalogs showed the old definition in REPEATABLE READ |
+| [B101](bugs/bug-B101-write-runs-before-repeated-description.md) | After a move, the proxy ran a write before it had compared the statement's description |
+| [B102](bugs/bug-B102-moved-statement-literals.md) | A move changed the value of a prepared statement's date and time literals |
+| [B103](bugs/bug-B103-lag-refusal-ends-session.md) | After a change of the password, a lag refusal ended a session of the proxy |
 | [C01](bugs/bug-C01-dead-client-lock.md) | A dead client's statement kept its table lock |
 | [C02](bugs/bug-C02-timeout-on-stalled-store.md) | A timeout or cancel request waited for a stalled store |
 | [C03](bugs/bug-C03-bad-store-address.md) | One bad address of the store stopped writes |

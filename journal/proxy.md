@@ -56,7 +56,7 @@ psycopg reports no SQLSTATE if a connection closes before ReadyForQuery, so the 
 3. **Routing a prepared lookup to its owner.** It needs 1, and a description of the key ranges that does not reveal key values.
 4. **Measurements.** Nothing is measured against PgBouncer, with 10,000 connections, or with the benchmark's disturbances. The proxy has one thread, and makes an `epoll_ctl` call for each read.
 5. **Fewer bound sessions.** The definitions that guard a binary COPY do not move, so a moved session is refused one after any structure change. Described enum parameters, and a named statement that was described again after a migration, bind a session.
-   `pg_backend_pid` is recognized in a statement's text, and so not within a view. A moved statement is planned again, so its literals follow the current time zone, as after DDL.
+   `pg_backend_pid` is recognized in a statement's text, and so not within a view. The time zone of a statement's literals does not move with it, so a later SET binds the session ([B102](bugs/bug-B102-moved-statement-literals.md)).
    In a failed transaction, Describe of a moved statement without a result gives 25P02 instead of its description.
 6. **A single connection that the network drops** while the server answers probes ends only by TCP's timeouts. A login whose server freezes during the SCRAM exchange fails after 10 s.
 7. `cluster up --proxy`, `make demo`, a systemd unit, options from a file, a server's `/routable` state in its probe reply, and the client, SQL and history suites through the proxy with a forced move before each statement.

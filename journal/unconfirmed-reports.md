@@ -80,6 +80,7 @@ These come from the tests of release 4's last fixes.
 - Import: one that outlasts the retention may not resume. One into a parent skips the files of a dropped, detached or exchanged partition. The check of each batch selects commits by time, so it may miss one that was dated before the import's start and became visible after it.
 - Clients: ActiveRecord 6.1 cannot connect (`regprocedure`). Parts of Sequelize, Sequel and DBD::Pg fail. Behind PgBouncer, JDBC keeps 0A000 and pgx 4 gets 26000 after a type change.
 - SQL: two calls of `nextval` in `VALUES`, `MERGE` or an upsert can number the rows in another order. A guarded subquery beside a sorted `currval` can fail. A detached partition loses its constraint mode. `LIKE` of a restored partition keeps its bounds.
+- Proxy (B105): under faults, one autocommit `INSERT` on the write port got 25006 instead of being repeated. A model-run test saw it once.
 - Memory: reads got 53200 beside many lock waiters at 64 MiB. The counters of dropped sequences are never freed.
 
 ## Lost

@@ -161,10 +161,12 @@ Task<Status> ClientSession::relay_messages() {
 }
 
 Result<bool> ClientSession::receive_replies() {
-  if (!link_ || relay_.client_output.size() >= SessionRelay::kBufferSize) return false;
+  if (!link_ || holds_refusal_ || relay_.client_output.size() >= SessionRelay::kBufferSize)
+    return false;
   const Result<bool> has_read = link_->get_connection().read_available(relay_.server_input);
   if (!has_read) return handle_lost_link(has_read.error().message).transform([] { return true; });
-  for (Event event = Event::kRefusal; link_ && event != Event::kNone && !has_ended_;) {
+  for (Event event = Event::kRefusal;
+       link_ && event != Event::kNone && !has_ended_ && !holds_refusal_;) {
     ASSIGN_OR_RETURN(event, relay_.forward_server_input());
     has_ended_ = event == Event::kEnd;
     if (const auto directory = relay_.take_directory())
@@ -230,6 +232,7 @@ Status ClientSession::route_request(TimePoint now) {
   const ServerLink* const previous_link = link_.get();
   RETURN_IF_ERROR(complete_move(now));
   if (!link_) return find_first_server(now);
+  if (holds_refusal_ && !move_) move_refused_request(now);
   if (relay_.has_active_request()) return watch_active_request(now);
   return link_.get() == previous_link ? review_server(now) : Status();
 }
@@ -258,7 +261,8 @@ Status ClientSession::complete_move(TimePoint now) {
   if (port_ == Port::kWrite && !move->link->report.is_primary()) return {};
   static auto& move_count = get_counter("fenceline_proxy_moves_total", "Sessions that have moved");
   move_count.Increment();
-  if (relay_.has_active_request()) get_resend_counter("silent").Increment();
+  if (relay_.has_active_request())
+    get_resend_counter(holds_refusal_ ? "refused" : "silent").Increment();
   if (link_) drop_link();
   review_interval_ = kMinReviewInterval;
   review_time_ = now + review_interval_;
@@ -381,6 +385,7 @@ void ClientSession::drop_link() {
   }
   state_.monitor.request_probe(*link_->get_server());
   relay_.detach_server();
+  holds_refusal_ = false;
   link_.reset();
 }
 
@@ -391,10 +396,20 @@ void ClientSession::handle_refusal(bool is_stop) {
     // Otherwise the client receives the server's error.
     const TimePoint now = Clock::now();
     attempts.excluded_servers.push_back(link_->get_server());
-    if (!choose_other_server(now) || !state_.budget.try_take_resend(now)) return;
+    holds_refusal_ = move_ || (choose_other_server(now) && state_.budget.try_take_resend(now));
+    return;
   }
   get_resend_counter("refused").Increment();
   drop_link();
+}
+
+void ClientSession::move_refused_request(TimePoint now) {
+  if (const ServerPointer server = can_move() ? choose_other_server(now) : nullptr) {
+    start_move(server, now + kServerLoginTimeout);
+  } else {
+    holds_refusal_ = false;
+    waiter_->wake();
+  }
 }
 
 Status ClientSession::handle_lost_link(std::string_view cause) {

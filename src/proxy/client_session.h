@@ -70,6 +70,8 @@ class ClientSession {
   Status attach_link(std::unique_ptr<ServerLink> link);
   void drop_link();
   void handle_refusal(bool is_stop);
+  /// Starts the next move for a refused request, or else lets the client receive the error.
+  void move_refused_request(TimePoint now);
   Status handle_lost_link(std::string_view cause);
   Status check_failover_deadline(TimePoint now);
   bool can_move() const { return relay_.can_move() && !is_login_revoked_; }
@@ -92,6 +94,8 @@ class ClientSession {
   bool is_login_revoked_ = false;
   bool has_ended_ = false;
   bool holds_request_ = false;
+  /// The error that follows a refusal stays unread until the login on another server has ended.
+  bool holds_refusal_ = false;
   Deadline wake_time_ = kNoDeadline;
   /// When to look for a better server than a usable one.
   TimePoint review_time_;

@@ -28,6 +28,9 @@ bool is_interpreted(char type) {
          type == 'Z';
 }
 
+/// Whether the client's message runs a statement.
+bool is_execution(char type) { return type == 'Q' || type == 'E'; }
+
 std::unexpected<Error> make_server_message_error(char type) {
   return make_error(ErrorCode::kProtocolViolation, "the server sent an invalid message of type {}",
                     int{type});
@@ -118,6 +121,10 @@ Result<SessionRelay::Event> SessionRelay::forward_client_input(bool may_begin_re
       const char type = input[0];
       ASSIGN_OR_RETURN(const std::size_t size, read_message_size(input, pgwire::kMaxMessageSize));
       if (type == 'X') return Event::kEnd;
+      if (is_execution(type) && has_unmatched_reply()) {
+        request_pending_replies();
+        break;
+      }
       // The rest of a COPY that has failed, which a server would ignore.
       discards_client_message_ = !request_.is_active && !pgwire::is_counted_message(type);
       if (!discards_client_message_) {
@@ -138,11 +145,17 @@ Result<SessionRelay::Event> SessionRelay::forward_client_input(bool may_begin_re
   return Event::kNone;
 }
 
+void SessionRelay::request_pending_replies() {
+  if (std::exchange(request_.has_added_flush, true)) return;
+  pgwire::append_frame(server_output, 'H', "");
+  if (pgwire::is_counted_message('H')) ++message_count_;
+}
+
 void SessionRelay::begin_client_message(char type) {
   request_.is_active = request_.lacks_reply = true;
   request_.has_flush |= type == 'H';
   request_.is_extended |= std::string_view("PBDEC").contains(type);
-  request_.may_commit |= type == 'Q' || type == 'E';
+  request_.may_commit |= is_execution(type);
   if (pgwire::is_counted_message(type)) ++message_count_;
   // A server ignores Sync during COPY, so the extended protocol needs another one after it.
   if (type == 'c' || type == 'f') {
@@ -237,7 +250,9 @@ Status SessionRelay::deliver_reply() {
   reply.remove_prefix(expected.size());
   client_output += reply;
   const bool is_too_long = delivered_reply_.size() + reply.size() > kMaxHeldReplySize;
-  if (request_.is_active && (request_.has_result || is_too_long)) prevent_move();
+  // After Execute or Query, another server might send `reply` only once it has run the statement.
+  if (request_.is_active && (request_.has_result || request_.may_commit || is_too_long))
+    prevent_move();
   if (request_.is_active && can_move_) {
     delivered_reply_ += reply;
     request_.matched_size += reply.size();
@@ -250,7 +265,7 @@ Status SessionRelay::deliver_reply() {
 Status SessionRelay::deliver_all_reply() {
   prevent_move();
   RETURN_IF_ERROR(deliver_reply());
-  if (request_.matched_size < delivered_reply_.size()) return make_changed_description_error();
+  if (has_unmatched_reply()) return make_changed_description_error();
   return {};
 }
 

@@ -21,6 +21,9 @@
 ///
 /// Race: a server that refuses one request could still run the next one, and a repetition of both
 /// would apply that twice. So a server receives the next request only after its ReadyForQuery.
+///
+/// Race: a migration can commit between a Describe and its repetition. So a server receives Execute
+/// or Query only after it has repeated all replies that the client has.
 namespace fenceline::proxy {
 
 /// Passes the messages of one authenticated client to a succession of servers. Performs no I/O, and
@@ -69,7 +72,9 @@ class SessionRelay {
   /// Whether `client_input` starts with a request that no server has.
   bool has_waiting_request() const;
   bool has_active_request() const { return request_.is_active; }
-  bool is_awaiting_reply() const { return request_.terminator != 0 || request_.lacks_reply; }
+  bool is_awaiting_reply() const {
+    return request_.terminator != 0 || request_.lacks_reply || has_unmatched_reply();
+  }
   /// Increases at the end of each request.
   std::uint64_t get_request_number() const { return request_number_; }
   bool is_in_transaction() const { return transaction_status_ != 'I'; }
@@ -93,6 +98,7 @@ class SessionRelay {
     /// The type of the message that has completed it, or 0.
     char terminator = 0;
     bool has_flush = false;
+    bool has_added_flush = false;
     bool is_extended = false;
     /// After an error in the extended protocol, a server skips all messages up to Sync.
     bool needs_sync = false;
@@ -106,6 +112,9 @@ class SessionRelay {
     std::size_t matched_size = 0;
   };
 
+  bool has_unmatched_reply() const { return request_.matched_size < delivered_reply_.size(); }
+  /// Sends one Flush, because a server can defer BindComplete until the next message.
+  void request_pending_replies();
   void begin_client_message(char type);
   Result<Event> handle_server_message(char type, std::string_view message);
   /// Returns whether the value has changed.

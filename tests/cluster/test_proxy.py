@@ -225,6 +225,69 @@ def test_moved_statement_notices_changed_result(cluster, proxy):
         assert (b"E", b"0A000") in client.read_until_ready()
 
 
+def test_execution_follows_repeated_description(cluster, proxy):
+    run_ddl(cluster, "CREATE TABLE described (a int); INSERT INTO described VALUES (1)")
+    description = [make_parse("SELECT * FROM described"), make_describe(b"S"), (b"H", b"")]
+    with open_reader(proxy) as reader, contextlib.closing(RawClient(reader)) as client:
+        for is_migrated in (False, False, True):
+            client.send_messages(description)
+            assert [client.read_reply()[0] for _ in range(3)] == [b"1", b"t", b"T"]
+            if is_migrated:
+                run_ddl(cluster, "ALTER TABLE described ADD b int")
+            with freeze_server(cluster, find_server(cluster, reader)):
+                client.send_messages([make_bind(), make_execute(), SYNC])
+                if is_migrated:
+                    assert client.read_reply() == (b"E", b"40001")
+                else:
+                    assert b"".join(kind for kind, _ in client.read_until_ready()) == b"2DCZ"
+
+
+@pytest.mark.parametrize(
+    ("expression", "name", "value"),
+    [
+        ("extract(epoch FROM timestamptz '2020-01-01 00:00')", "TimeZone", "Asia/Tokyo"),
+        ("date '1/13/2020'", "DateStyle", "ISO, DMY"),
+    ],
+)
+def test_prepared_literal_keeps_value_after_change_of_setting(
+    cluster, proxy, expression, name, value
+):
+    with open_reader(proxy) as reader, ThreadPoolExecutor() as executor:
+        reader.execute(f"PREPARE literal AS SELECT {expression}")
+        expected_rows = reader.execute("EXECUTE literal").fetchall()
+        # The next server prepares the statement only after the SET.
+        query_after_move(cluster, reader, "SELECT 1")
+        reader.execute(f"SET {name} = '{value}'")
+        assert reader.execute("EXECUTE literal").fetchall() == expected_rows
+        assert reader.execute(f"SHOW {name}").fetchone() == (value,)
+        with freeze_server(cluster, find_server(cluster, reader)):
+            result = executor.submit(reader.execute, "EXECUTE literal")
+            wait_until(lambda: proxy.fetch_metric("fenceline_proxy_servers") < 3)
+            with proxy.connect_reader() as other:
+                other.execute("SELECT 1")
+        assert result.result().fetchall() == expected_rows
+        reader.execute("DEALLOCATE literal")
+        assert query_after_move(cluster, reader, "SELECT 1") == [(1,)]
+
+
+@pytest.mark.parametrize("changes_password", [False, True])
+def test_lag_refusal_keeps_session(cluster, proxy, changes_password):
+    user = f"lagging_{int(changes_password)}"
+    run_ddl(cluster, f"CREATE USER {user} PASSWORD 'old'; GRANT SELECT ON accounts TO {user}")
+    wait_for_servers(proxy, 3)
+    metric = 'fenceline_proxy_resends_total{reason="refused"}'
+    with open_reader(proxy, user=user, password="old") as reader:
+        if changes_password:
+            run_ddl(cluster, f"ALTER USER {user} PASSWORD 'new'")
+        resend_count = proxy.fetch_metric(metric)
+        reader.execute("SET fenceline.replay_timeout = '10ms'; SET fenceline.min_lsn = 1000000")
+        with pytest.raises(errors.SerializationFailure):
+            reader.execute("SELECT * FROM accounts")
+        assert (proxy.fetch_metric(metric) == resend_count) == changes_password
+        reader.execute("RESET fenceline.min_lsn")
+        assert reader.execute("SELECT count(*) FROM accounts").fetchone() == (2,)
+
+
 def test_changed_password_keeps_session_on_its_server(cluster, proxy):
     run_ddl(cluster, "CREATE USER rotated PASSWORD 'old'")
     with (

@@ -114,6 +114,11 @@ Task<Status> PlannedQuery::replace_plan(SessionState& session, const StatementCo
   ++plan_count_;
   search_path_ = context.settings->search_path;
   format_options_ = context.settings->format_options;
+  if (session.is_proxied) {
+    if (!session.first_plan_settings) session.first_plan_settings = context.settings;
+    session.has_other_plan_options |=
+        format_options_ != session.first_plan_settings->format_options;
+  }
   co_return Status();
 }
 

@@ -40,6 +40,9 @@ class PlannedQuery {
   /// Null before the first `update_plan`.
   const std::shared_ptr<QueryPlan>& get_plan() const { return plan_; }
 
+  /// Those with which the plan has converted its literals.
+  const FormatOptions& get_format_options() const { return format_options_; }
+
   /// Whether the plan can serve a statement with the same text that is prepared with `settings`.
   /// Only the first plan is known to match the statement's description.
   bool matches_new_statement(const SessionSettings& settings) const;

@@ -72,6 +72,10 @@ struct SessionState {
   /// Whether the session began on another server, and the structure LSN at that time.
   bool has_moved = false;
   Lsn login_structure_lsn;
+  /// The settings of a proxied session at its move to this server, or else at its first plan, and
+  /// whether any plan was made with other `format_options` than those.
+  SettingsState::Pointer first_plan_settings;
+  bool has_other_plan_options = false;
   /// The calls of `prepare_moved_statement` in progress.
   int moved_preparation_depth = 0;
   /// Shared by the cursors WITH HOLD, so that a session takes at most one file descriptor for them.

@@ -1,5 +1,7 @@
 #include "sql/session/session_transfer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -7,6 +9,7 @@
 #include "common/byte_order.h"
 #include "common/checksum.h"
 #include "sql/activity/advisory_locks.h"
+#include "sql/query/lexer.h"
 #include "sql/query/sequence_access.h"
 #include "sql/session/session_state.h"
 #include "sql/session/statement_binding.h"
@@ -113,7 +116,9 @@ Status import_settings(SessionState& session, std::string_view value) {
     }
     settings = previous;
   }
-  return session.settings.replace_versions(versions);
+  RETURN_IF_ERROR(session.settings.replace_versions(versions));
+  session.first_plan_settings = session.settings.get_current();
+  return {};
 }
 
 std::string encode_progress(const SessionState& session,
@@ -170,6 +175,61 @@ std::size_t estimate_moved_size(std::string_view name, const PreparedStatement& 
   return name.size() + statement.sql.size() + kFieldSize * (1 + parameter_count);
 }
 
+/// Whether `sql` has a string literal that can be a date, a time or an interval.
+bool may_have_datetime_literal(std::string_view sql) {
+  Lexer lexer(sql);
+  for (Token token = lexer.read_token();
+       token.kind != TokenKind::kEnd && token.kind != TokenKind::kInvalid;
+       token = lexer.read_token()) {
+    if ((token.kind == TokenKind::kString || token.kind == TokenKind::kOtherLiteral) &&
+        std::ranges::any_of(token.text, absl::ascii_isdigit)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Whether another server, which prepares the statements with the current settings, could give a
+/// literal another value than it has here.
+bool has_outdated_literals(const SessionState& session) {
+  if (!session.first_plan_settings) return false;
+  const FormatOptions& first_options = session.first_plan_settings->format_options;
+  const FormatOptions& current_options = session.settings.get_current()->format_options;
+  if (!session.has_other_plan_options && first_options == current_options) return false;
+  const auto is_outdated = [&](const PreparedStatement& statement) {
+    const PlannedQuery* query = find_query(statement.body.get());
+    if (query == nullptr && !statement.awaits_preparation) return false;
+    return (query ? query->get_format_options() : first_options) != current_options &&
+           may_have_datetime_literal(statement.sql);
+  };
+  const auto& unnamed = session.statements.get_unnamed_object();
+  bool is_found = unnamed && is_outdated(*unnamed);
+  session.statements.visit_named_objects([&](const std::string&, const auto& statement) {
+    is_found = is_found || is_outdated(*statement);
+  });
+  return is_found;
+}
+
+/// Gives the literals of `moved` the values that they had on the previous server.
+Task<Result<std::shared_ptr<const PreparedStatement>>> prepare_with_moved_options(
+    SessionState& session, const PreparedStatement& moved) {
+  const SettingsState::Version version = session.settings.get_version();
+  const SettingsState::Pointer moved_settings = session.first_plan_settings;
+  // After a change of the search path, the previous server would have replaced the plan.
+  const bool replaces_options = moved_settings &&
+                                moved_settings->format_options != version.current->format_options &&
+                                moved_settings->search_path == version.current->search_path;
+  if (replaces_options) {
+    auto settings = std::make_shared<SessionSettings>(*version.current);
+    settings->format_options = moved_settings->format_options;
+    session.settings.restore({std::move(settings), version.persistent});
+  }
+  const absl::Cleanup restore_settings = [&] {
+    if (replaces_options) session.settings.restore(version);
+  };
+  co_return co_await prepare_statement(session, moved.sql, moved.declared_types);
+}
+
 StateChange encode_statement(std::string_view name, const PreparedStatement* statement) {
   StateChange change{fmt::format("{}{}", kStatementKeyPrefix, name)};
   if (statement == nullptr) return change;
@@ -212,7 +272,7 @@ bool SessionExporter::export_changes(std::vector<StateChange>& changes) {
       session_.transaction.find_movable_progress();
   const AdvisoryLocks* locks = session_.transaction.find_advisory_locks();
   if (!progress || session_.is_bound_to_server || (locks != nullptr && !locks->is_empty()) ||
-      !can_move_statements()) {
+      !can_move_statements() || has_outdated_literals(session_)) {
     return false;
   }
   const std::map<TableId, std::int64_t> sequence_values = session_.sequences->list_values();
@@ -303,7 +363,7 @@ Task<Status> prepare_moved_statement(SessionState& session, std::string name) {
   if (!moved || !(*moved)->awaits_preparation || session.moved_preparation_depth == kMaxDepth)
     co_return Status();
   ++session.moved_preparation_depth;
-  auto current = co_await prepare_statement(session, (*moved)->sql, (*moved)->declared_types);
+  auto current = co_await prepare_with_moved_options(session, **moved);
   --session.moved_preparation_depth;
   CO_ASSIGN_OR_RETURN(std::shared_ptr<const PreparedStatement> statement, std::move(current));
 

@@ -81,11 +81,6 @@ Task<Result<std::shared_ptr<StatementBody>>> parse_body_without_blocking(
   co_return co_await run_on(session.services.runtime.get_compute_executor(), parse);
 }
 
-PlannedQuery* find_query(StatementBody* body) {
-  if (auto* set_config = std::get_if<SetConfigQuery>(body)) return &set_config->arguments;
-  return std::get_if<PlannedQuery>(body);
-}
-
 bool is_sent_after_commit(const StatementBody* body) {
   if (const auto* query = std::get_if<PlannedQuery>(body))
     return query->get_snapshot_use() == SnapshotUse::kCommitLsn;
@@ -307,6 +302,11 @@ Task<Result<PortalPointer>> bind_command(SessionState& session, StatementPointer
 }
 
 }  // namespace
+
+PlannedQuery* find_query(StatementBody* body) {
+  if (auto* set_config = std::get_if<SetConfigQuery>(body)) return &set_config->arguments;
+  return std::get_if<PlannedQuery>(body);
+}
 
 Task<Status> check_statement_syntax(SessionState& session, std::string_view sql) {
   const std::vector<DataType> no_types;

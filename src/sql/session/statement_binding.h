@@ -27,6 +27,9 @@ struct StatementBody : std::variant<PlannedQuery, SetConfigQuery, utility::State
   using variant::variant;
 };
 
+/// Returns null if `body` is null or has no plan.
+PlannedQuery* find_query(StatementBody* body);
+
 /// See `Session::check_syntax`.
 Task<Status> check_statement_syntax(SessionState& session, std::string_view sql);
 

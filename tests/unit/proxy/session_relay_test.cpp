@@ -125,12 +125,43 @@ TEST(SessionRelay, omits_description_that_client_has_and_refuses_another) {
     relay.send_from_client(encode_messages("PDH"));
     EXPECT_EQ(relay.send_from_server(encode_messages("1t", "int4")), encode_messages("1t", "int4"));
     relay.send_from_client(encode_messages("BES"));
-    EXPECT_EQ(relay.move_session(), encode_messages("PDHBES"));
-    relay.server_input = encode_messages("1t", second_description) + encode_messages("2C") +
-                         encode_end(make_report(6));
+    EXPECT_EQ(relay.move_session(), encode_messages("PDHBH"));
+    relay.server_input = encode_messages("1t", second_description);
     const bool is_same = second_description == "int4";
     EXPECT_EQ(relay.forward_server_input().has_value(), is_same);
-    EXPECT_EQ(relay.client_output, is_same ? encode_messages("2C") + get_ready_message() : "");
+    EXPECT_EQ(relay.client_output, "");
+    if (!is_same) continue;
+    EXPECT_EQ(relay.send_from_client(""), encode_messages("ES"));
+    EXPECT_EQ(relay.send_from_server(encode_messages("2C") + encode_end(make_report(7))),
+              encode_messages("2C") + get_ready_message());
+    EXPECT_FALSE(relay.has_active_request());
+  }
+}
+
+TEST(SessionRelay, sends_write_only_after_whole_description_has_matched) {
+  for (const std::string_view write : {"ES", "Q"}) {
+    AttachedRelay relay(Port::kWrite);
+    relay.send_from_client(encode_messages("PDH"));
+    relay.send_from_server(encode_messages("1tn"));
+    relay.client_input = encode_messages(write);
+    for (int move_count = 0; move_count < 2; ++move_count) {
+      EXPECT_EQ(relay.move_session(), encode_messages("PDHH"));
+      EXPECT_EQ(relay.send_from_server(encode_messages("1t")), "");
+      EXPECT_EQ(relay.send_from_client(""), "");
+      EXPECT_TRUE(relay.is_awaiting_reply());
+      ASSERT_TRUE(relay.can_move());
+    }
+    EXPECT_EQ(relay.send_from_server(encode_messages("n")), "");
+    EXPECT_EQ(relay.send_from_client(""), encode_messages(write));
+  }
+}
+
+TEST(SessionRelay, does_not_move_after_delivering_reply_that_can_require_execution) {
+  for (const auto& [request, reply] : {std::pair("PHQ", "1T"), std::pair("PBEH", "12")}) {
+    AttachedRelay relay(Port::kRead);
+    relay.send_from_client(encode_messages(request));
+    EXPECT_EQ(relay.send_from_server(encode_messages(reply)), encode_messages(reply));
+    EXPECT_FALSE(relay.can_move());
   }
 }
 
