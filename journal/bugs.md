@@ -20,6 +20,7 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [A117](bugs/bug-A117-purge-reads-every-table.md) | Each `PURGE HISTORY` reads the version of every table | 3 | open | None yet |
 | [A118](bugs/bug-A118-lookups-fail-if-owner-loses-store.md) | When one replica loses the store, a few lookups on the others fail with 40001 | 3 | open | None yet |
 | [A119](bugs/bug-A119-bucket-reader-can-join-pool.md) | Whoever can read the bucket can join the pool, and so can change other users' answers | 3 | open | None yet |
+| [B104](bugs/bug-B104-cancel-during-takeover.md) | Canceling a statement that waits in the proxy for a takeover closes its connection, and that wait ignores `statement_timeout` | 3 | open | None yet. Kill the primary, send a statement on the write port, and cancel it before the takeover. |
 | [B302](bugs/bug-B302-upload-queue-outlasts-commit.md) | With a low request limit, the uploads of many concurrent loads outlast the commit timeout, and unrelated commits fail with 40001 too | 3 | open | None yet |
 | [B304](bugs/bug-B304-scans-open-no-breaker.md) | On a server that runs only scans, each uncached one waits 4 s in a store outage, instead of failing at once | 3 | open | None yet |
 | [B305](bugs/bug-B305-last-move-waits-for-fill.md) | After replicas join, the last moves of key ranges can wait for minutes behind the fill of the larger plan | 3 | open | `tests/unit/capacity_simulator/simulation_test.cpp` |
@@ -72,6 +73,9 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [B10](bugs/bug-B10-non-atomic-store.md) | A store with non-atomic preconditions passed the start-up check |
 | [B11](bugs/bug-B11-local-cluster-privacy.md) | Other local users could read and delete a local cluster |
 | [B12](bugs/bug-B12-catalogs-in-repeatable-read.md) | The catalogs showed the old definition in REPEATABLE READ |
+| [B101](bugs/bug-B101-write-runs-before-repeated-description.md) | After a move, the proxy ran a write before it had compared the statement's description |
+| [B102](bugs/bug-B102-moved-statement-literals.md) | A move changed the value of a prepared statement's date and time literals |
+| [B103](bugs/bug-B103-lag-refusal-ends-session.md) | After a change of the password, a lag refusal ended a session of the proxy |
 | [B301](bugs/bug-B301-read-waits-for-uploads.md) | A `SELECT` on the primary waited for other transactions' uploads |
 | [B303](bugs/bug-B303-pause-causes-refusals.md) | A pause of 1.3 s caused refusals far below the request limit |
 | [C01](bugs/bug-C01-dead-client-lock.md) | A dead client's statement kept its table lock |
