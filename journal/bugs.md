@@ -10,6 +10,8 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 |---|---|---|---|---|
 | [N01](bugs/bug-N01-late-conditional-write.md) | A store that applies both a write of `lease` and a log slot late in one takeover can lose an acknowledged commit | 1 | partly fixed | `tests/faults/test_commit_replacement.py`, `tests/unit/simulator/replaced_slot_test.cpp` |
 | [A102](bugs/bug-A102-stalled-cache-disk.md) | If reads of its cache disk stop returning, a server's lookups and row changes wait until `statement_timeout`, while `/ready` stays 200 | 2 | open | None yet |
+| [B203](bugs/bug-B203-moved-rows-lose-their-sources.md) | A purge misses a value that a receiver deletes after an `UPDATE` has moved its row to another partition | 2 | open | `tests/cluster/test_purge_receivers.py::test_purge_follows_updated_rows_into_a_partition[B203]` (expected failure) |
+| [B205](bugs/bug-B205-update-of-all-rows-counts-as-unchanged.md) | Without a history, a purge misses a value that a receiving partition deletes, if one `UPDATE` changed all rows before the transfer | 2 | open | `tests/cluster/test_purge_receivers.py::test_purge_follows_updated_rows_into_a_partition[B205]` (expected failure) |
 | [P254](bugs/bug-P254-staging-table-reloaded-by-release-3.md) | A purge ends the history of an unrelated table if release 3 reloaded their common staging table with `DELETE` and `INSERT` in one transaction | 2 | open | `tests/unit/history/received_rows_test.cpp::expected_failure_has_no_certain_receiver_after_a_reload_by_delete` |
 | [P906](bugs/bug-P906-subquery-reorders-upserted-rows.md) | A subquery in `DO UPDATE` can change the numbers that `nextval` gives, but repeats none | 2 | partly fixed | `tests/cluster/test_sequence_calls.py::test_calls_after_on_conflict_follow_the_proposed_rows`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[P906]` (expected failure) |
 | [A103](bugs/bug-A103-scans-ask-stalled-owner.md) | Scans on healthy replicas keep waiting for an owner whose disk is stalled or slow | 3 | open | None yet |
@@ -20,6 +22,7 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [A117](bugs/bug-A117-purge-reads-every-table.md) | Each `PURGE HISTORY` reads the version of every table | 3 | open | None yet |
 | [A118](bugs/bug-A118-lookups-fail-if-owner-loses-store.md) | When one replica loses the store, a few lookups on the others fail with 40001 | 3 | open | None yet |
 | [A119](bugs/bug-A119-bucket-reader-can-join-pool.md) | Whoever can read the bucket can join the pool, and so can change other users' answers | 3 | open | None yet |
+| [B206](bugs/bug-B206-localized-footer-and-compressed-copy.md) | Import loads a localized row count without parentheses as a row, and loads both `x.csv` and `x.csv.gz` of a directory | 3 | open | none yet; the two cases below reproduce it |
 | [F218](bugs/bug-F218-unbounded-recursion-reads-all-rows.md) | A correlated `EXISTS` or a shared join over an unbounded recursion runs until its timeout | 3 | partly fixed | `tests/cluster/test_refused_forms.py::test_any_and_all_end_a_recursion_at_the_deciding_row`; `tests/faults/test_open_bugs.py::test_unbounded_recursion_ends_with_its_answer` (expected failure) |
 | [F915](bugs/bug-F915-https-handshakes-starve-health-checks.md) | A flood of TLS handshakes from the address of a health checker fails some of its checks of `/ready` | 3 | partly fixed | `tests/unit/server/handshake_queue_test.cpp::expected_failure_signs_most_checks_during_an_overload_from_their_source` |
 | [G103](bugs/bug-G103-advisory-locks-beyond-limit.md) | `pg_try_advisory_lock` in a cursor, a correlated subquery or a shared `WITH` query locks more keys than in PostgreSQL | 3 | partly fixed | `tests/cluster/test_sequence_calls.py::test_limit_ends_the_calls_of_advisory_lock_functions`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[G103]` (expected failure) |
@@ -69,6 +72,9 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [B10](bugs/bug-B10-non-atomic-store.md) | A store with non-atomic preconditions passed the start-up check |
 | [B11](bugs/bug-B11-local-cluster-privacy.md) | Other local users could read and delete a local cluster |
 | [B12](bugs/bug-B12-catalogs-in-repeatable-read.md) | The catalogs showed the old definition in REPEATABLE READ |
+| [B201](bugs/bug-B201-values-in-a-recursive-term.md) | A subquery of `VALUES` in a recursive term takes new sequence values in each iteration |
+| [B202](bugs/bug-B202-pipeline-loses-the-refusal.md) | After a switchover, a pipeline gets a closed connection instead of 25006 |
+| [B204](bugs/bug-B204-rewrite-clears-sources.md) | Without a history, a purge misses a value that a receiver deletes after `ALTER TABLE` has rewritten it |
 | [C01](bugs/bug-C01-dead-client-lock.md) | A dead client's statement kept its table lock |
 | [C02](bugs/bug-C02-timeout-on-stalled-store.md) | A timeout or cancel request waited for a stalled store |
 | [C03](bugs/bug-C03-bad-store-address.md) | One bad address of the store stopped writes |

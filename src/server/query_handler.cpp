@@ -52,6 +52,19 @@ Deadline add_grace_period(Deadline deadline) {
                                  : std::max(deadline, Clock::now()) + kTransferGracePeriod;
 }
 
+/// Whether a message of `type` and the `input` that follows it are not one statement with its Sync.
+bool is_pipelined(char type, std::string_view input) {
+  if (type == 'Q') return false;
+  for (int execution_count = 0; type != 'S';) {
+    if (type == 'E' && ++execution_count > 1) return true;
+    const Result<std::optional<Frame>> frame = find_frame(input, true, kMaxMessageSize);
+    if (!frame || !*frame) return true;
+    type = (*frame)->type;
+    input.remove_prefix((*frame)->size);
+  }
+  return false;
+}
+
 FormatCodes get_result_formats(const Portal& portal) {
   return {{portal.result_formats.begin(), portal.result_formats.end()}};
 }
@@ -179,10 +192,14 @@ Task<Status> QueryHandler::run() {
       co_return status;
     if (!status && status.error().code == ErrorCode::kConnectionFailure) co_return status;
     if (!status && proxied_ != nullptr) append_refusal(status.error());
-    if (!status &&
-        (status.error().code == ErrorCode::kAdminShutdown ||
-         (status.error().code == ErrorCode::kReadOnlyTransaction && record_refused_write())))
-      co_return std::unexpected(activity_.make_final_error(std::move(status).error()));
+    bool is_fatal = !status && status.error().code == ErrorCode::kAdminShutdown;
+    if (!status && status.error().code == ErrorCode::kReadOnlyTransaction &&
+        record_refused_write()) {
+      // A client that is still sending its pipeline would lose a fatal error.
+      closes_after_request_ = is_pipelined(frame.type, socket_.get_input());
+      is_fatal = !closes_after_request_;
+    }
+    if (is_fatal) co_return std::unexpected(activity_.make_final_error(std::move(status).error()));
     if (!status) co_await report_error(status.error());
     is_skipping_ = !status;
     if (frame.type == 'Q' || frame.type == 'S' || frame.type == 'F') {

@@ -129,8 +129,14 @@ Task<Status> TableEditor::rewrite_rows(TableVersion source,
   }
   partitions_ = get_table().version->partitions;
   for (std::size_t index = 0; index < partitions_.size(); ++index) {
-    FENCELINE_ASSERT(partitions_.get_view(index).content.row_count ==
-                     scan.get_table().partitions.get_view(index).content.row_count);
+    const ContentView former = scan.get_table().partitions.get_view(index).content;
+    FENCELINE_ASSERT(partitions_.get_view(index).content.row_count == former.row_count);
+    // The rows still have values of the source tables. Only `rewrite_partition` ends that relation.
+    if (only_partition || former.source_tables.empty() || former.is_empty()) continue;
+    PartitionContent content = partitions_[index].content;
+    content.source_tables = former.source_tables;
+    content.is_append_only = former.is_append_only;
+    partitions_.set_content(index, std::move(content));
   }
   co_return Status();
 }

@@ -415,6 +415,53 @@ def test_purge_without_a_history_rewrites_a_fully_updated_receiver(start_cluster
         erase_customers(cluster, writer)
 
 
+@pytest.mark.parametrize(
+    "change",
+    ["ALTER balance TYPE numeric USING balance + 1", "DROP CONSTRAINT customers_1_pkey"],
+    ids=["type", "primary_key"],
+)
+def test_purge_without_a_history_rewrites_an_altered_receiver(start_cluster, change):
+    cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
+    with cluster.connect() as writer:
+        for script in (
+            LOAD,
+            TRANSFERS["detach"][0],
+            f"ALTER TABLE customers_1 {change}",
+            DELETE.replace("customers", "customers_1"),
+        ):
+            writer.execute(script)
+        erase_customers(cluster, writer)
+
+
+def make_open_case(bug_id, *values):
+    mark = pytest.mark.xfail(reason=bug_id, raises=AssertionError, strict=True)
+    return pytest.param(*values, id=bug_id, marks=mark)
+
+
+@pytest.mark.uninstrumented(reason="reproduces open bugs")
+@pytest.mark.parametrize(
+    ("condition", "changes"),
+    [
+        make_open_case("B203", "email LIKE '0001%'", ["UPDATE archive SET year = 2"]),
+        make_open_case("B205", "true", []),
+    ],
+)
+def test_purge_follows_updated_rows_into_a_partition(start_cluster, condition, changes):
+    cluster = start_cluster("--retention=0s", "--history-retention=0", replicas=0)
+    with cluster.connect() as writer:
+        for script in (
+            LOAD,
+            CREATE_TABLE.format("archive"),
+            "CREATE TABLE archive_2 PARTITION OF archive FOR VALUES IN (2)",
+            f"UPDATE customers SET balance = 1 WHERE {condition}",
+            MOVE_TO_ARCHIVE,
+            *changes,
+            DELETE.replace("customers", "archive"),
+        ):
+            writer.execute(script)
+        erase_customers(cluster, writer)
+
+
 def test_purge_rewrites_files_that_have_returned_to_its_table(start_cluster):
     cluster = start_cluster(*OPTIONS, replicas=0)
     with cluster.connect() as writer:

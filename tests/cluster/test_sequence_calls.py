@@ -663,6 +663,17 @@ def test_subqueries_of_values_follow_their_rows(connections, rows):
     compare_script(connections, f"{INVOICE_SETUP}; {insertion}; TABLE invoices ORDER BY id")
 
 
+def test_subquery_of_values_in_a_recursive_term_is_refused(connections):
+    connection = connections[0]
+    connection.execute(INVOICE_SETUP)
+    with expect_error("0A000"):
+        connection.execute(
+            """WITH RECURSIVE r (depth, number) AS (SELECT 0, 0::bigint UNION ALL
+            SELECT depth + 1, v FROM r, (VALUES ((SELECT nextval('n'))), (0)) q (v) WHERE depth < 2)
+            TABLE r"""
+        )
+
+
 def test_subquery_of_values_reads_the_write_of_an_earlier_row(connections):
     query = "SELECT * FROM (VALUES (0, nextval('n')), ((SELECT currval('n')), 0)) q"
     compare_script(connections, f"{INVOICE_SETUP}; {query}")

@@ -71,6 +71,18 @@ def test_replica_refuses_while_the_backup_is_stopped_or_behind(start_cluster):
         reader.close()
 
 
+def test_followed_backup_is_served_with_the_default_limit(start_cluster):
+    cluster = start_cluster(replicas=0)
+    backup = Backup(cluster)
+    with cluster.connect() as writer:
+        writer.execute("CREATE TABLE notes AS SELECT 1 AS id")
+    parse_report(backup.run_backup())
+    with backup.start_backup("--follow"), backup.start_server("replica") as server:
+        server.wait_until_ready()
+        with connect_to_server(cluster, server) as reader:
+            wait_until(lambda: try_query(reader, "TABLE notes") == [(1,)])
+
+
 def test_copy_of_a_stopped_backup_is_as_stale_as_that(start_cluster):
     cluster = start_cluster(replicas=0)
     first, second = Backup(cluster), Backup(cluster, "second")

@@ -209,6 +209,26 @@ def test_refused_write_ends_a_session_of_the_former_primary(start_deployment, st
         in_block.rollback()
 
 
+def test_former_primary_refuses_a_pipeline_with_its_sqlstate(start_deployment, stack):
+    deployment = start_deployment(replicas=0)
+    primary = deployment.candidates[0]
+    open_connection(stack, deployment, "CREATE TABLE notes (id int)")
+    single, *pool = (open_connection(stack, deployment, "SELECT 1") for _ in range(4))
+    idle_time = time.monotonic()
+    primary.process.send_signal(signal.SIGUSR1)
+    deployment.wait_for_primary(excluded=primary)
+    wait_until(lambda: time.monotonic() > idle_time + 0.1)
+    insertion = "INSERT INTO notes VALUES (%s)"
+    for connection, row_count in zip(pool, (2, 10, 1000), strict=True):
+        with expect_error("25006"):
+            connection.cursor().executemany(insertion, [(1,)] * row_count)
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("SELECT 1")
+    with pytest.raises(psycopg.Error, match="not the primary"):
+        single.execute(insertion, (1,))
+    assert single.closed
+
+
 SET_LATEST = "SELECT set_config('fenceline.read_consistency', 'latest', true)"
 
 

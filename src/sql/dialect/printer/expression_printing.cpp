@@ -216,7 +216,11 @@ TypedSql print_expression(Bound expression, Printer& printer) {
   if (entry == printer.row_subqueries.end())
     return print_unguarded(expression, is_projected, printer);
   auto& [query, subquery] = *entry;
-  if (subquery.is_inlined) return print_node(query->outputs[0].expression, printer);
+  if (subquery.is_inlined) {
+    // A recursive term would evaluate the output again in each iteration.
+    register_volatile_subquery(*expression, printer);
+    return print_node(query->outputs[0].expression, printer);
+  }
   if (is_projected)
     return guard_subquery(level->projected_values.at(expression), *query, subquery, printer);
   subquery.first_rank = printer.sequence_calls.size();
