@@ -10,6 +10,8 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 |---|---|---|---|---|
 | [N01](bugs/bug-N01-late-conditional-write.md) | A store that applies both a write of `lease` and a log slot late in one takeover can lose an acknowledged commit | 1 | partly fixed | `tests/faults/test_commit_replacement.py`, `tests/unit/simulator/replaced_slot_test.cpp` |
 | [A102](bugs/bug-A102-stalled-cache-disk.md) | If reads of its cache disk stop returning, a server's lookups and row changes wait until `statement_timeout`, while `/ready` stays 200 | 2 | open | None yet |
+| [B203](bugs/bug-B203-moved-rows-lose-their-sources.md) | A purge misses a value that a receiver deletes after an `UPDATE` has moved its row to another partition | 2 | open | `tests/cluster/test_purge_receivers.py::test_purge_follows_updated_rows_into_a_partition[B203]` (expected failure) |
+| [B205](bugs/bug-B205-update-of-all-rows-counts-as-unchanged.md) | Without a history, a purge misses a value that a receiving partition deletes, if one `UPDATE` changed all rows before the transfer | 2 | open | `tests/cluster/test_purge_receivers.py::test_purge_follows_updated_rows_into_a_partition[B205]` (expected failure) |
 | [P254](bugs/bug-P254-staging-table-reloaded-by-release-3.md) | A purge ends the history of an unrelated table if release 3 reloaded their common staging table with `DELETE` and `INSERT` in one transaction | 2 | open | `tests/unit/history/received_rows_test.cpp::expected_failure_has_no_certain_receiver_after_a_reload_by_delete` |
 | [P906](bugs/bug-P906-subquery-reorders-upserted-rows.md) | A subquery in `DO UPDATE` can change the numbers that `nextval` gives, but repeats none | 2 | partly fixed | `tests/cluster/test_sequence_calls.py::test_calls_after_on_conflict_follow_the_proposed_rows`; `tests/faults/test_open_bugs.py::test_script_has_the_outcome_of_postgresql[P906]` (expected failure) |
 | [A103](bugs/bug-A103-scans-ask-stalled-owner.md) | Scans on healthy replicas keep waiting for an owner whose disk is stalled or slow | 3 | open | None yet |
@@ -21,6 +23,7 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [A118](bugs/bug-A118-lookups-fail-if-owner-loses-store.md) | When one replica loses the store, a few lookups on the others fail with 40001 | 3 | open | None yet |
 | [A119](bugs/bug-A119-bucket-reader-can-join-pool.md) | Whoever can read the bucket can join the pool, and so can change other users' answers | 3 | open | None yet |
 | [B104](bugs/bug-B104-cancel-during-takeover.md) | Canceling a statement that waits in the proxy for a takeover closes its connection, and that wait ignores `statement_timeout` | 3 | open | None yet. Kill the primary, send a statement on the write port, and cancel it before the takeover. |
+| [B206](bugs/bug-B206-localized-footer-and-compressed-copy.md) | Import loads a localized row count without parentheses as a row, and loads both `x.csv` and `x.csv.gz` of a directory | 3 | open | none yet; the two cases below reproduce it |
 | [B302](bugs/bug-B302-upload-queue-outlasts-commit.md) | With a low request limit, the uploads of many concurrent loads outlast the commit timeout, and unrelated commits fail with 40001 too | 3 | open | None yet |
 | [B304](bugs/bug-B304-scans-open-no-breaker.md) | On a server that runs only scans, each uncached one waits 4 s in a store outage, instead of failing at once | 3 | open | None yet |
 | [B305](bugs/bug-B305-last-move-waits-for-fill.md) | After replicas join, the last moves of key ranges can wait for minutes behind the fill of the larger plan | 3 | open | `tests/unit/capacity_simulator/simulation_test.cpp` |
@@ -76,6 +79,9 @@ Every known bug. Its file has the cause and the test. [The promises](promises.md
 | [B101](bugs/bug-B101-write-runs-before-repeated-description.md) | After a move, the proxy ran a write before it had compared the statement's description |
 | [B102](bugs/bug-B102-moved-statement-literals.md) | A move changed the value of a prepared statement's date and time literals |
 | [B103](bugs/bug-B103-lag-refusal-ends-session.md) | After a change of the password, a lag refusal ended a session of the proxy |
+| [B201](bugs/bug-B201-values-in-a-recursive-term.md) | A subquery of `VALUES` in a recursive term takes new sequence values in each iteration |
+| [B202](bugs/bug-B202-pipeline-loses-the-refusal.md) | After a switchover, a pipeline gets a closed connection instead of 25006 |
+| [B204](bugs/bug-B204-rewrite-clears-sources.md) | Without a history, a purge misses a value that a receiver deletes after `ALTER TABLE` has rewritten it |
 | [B301](bugs/bug-B301-read-waits-for-uploads.md) | A `SELECT` on the primary waited for other transactions' uploads |
 | [B303](bugs/bug-B303-pause-causes-refusals.md) | A pause of 1.3 s caused refusals far below the request limit |
 | [C01](bugs/bug-C01-dead-client-lock.md) | A dead client's statement kept its table lock |
