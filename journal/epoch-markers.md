@@ -1,7 +1,7 @@
 # Epoch markers
 
 **Result.** The design below closes [N01](bugs/bug-N01-late-conditional-write.md) in Spin and in the protocol simulator, without a further round of writes or a new storage format.
-The servers do not have it. The branch `epochs-wip` implements it, but misses the takeover's limit of 4 s and has had no test on real processes.
+The servers do not have it. [A patch](../experiments/epoch_markers/implementation.patch) against `3bf61061` implements it, but misses the takeover's limit of 4 s and has had no test on real processes.
 
 ## The problem
 
