@@ -37,13 +37,27 @@ void consume_client_output(std::string& output) {
   }
 }
 
+/// Returns what the server has received of `consumed_input`, whose first messages may have been
+/// discarded. The relay may only add a Flush, before an Execute or Query that it holds back.
+std::string take_forwarded_input(SessionRelay& relay, std::string_view consumed_input) {
+  std::string output = std::exchange(relay.server_output, {});
+  if (consumed_input.ends_with(output)) return output;
+  std::string flush;
+  pgwire::append_frame(flush, 'H', "");
+  FENCELINE_ASSERT(output.ends_with(flush));
+  FENCELINE_ASSERT(relay.client_input.starts_with('E') || relay.client_input.starts_with('Q'));
+  output.resize(output.size() - flush.size());
+  FENCELINE_ASSERT(consumed_input.ends_with(output));
+  return output;
+}
+
 }  // namespace
 
 void check_input(std::string_view input) {
   FuzzedDataProvider provider = make_provider(input);
   SessionRelay relay(provider.ConsumeBool() ? proxy::Port::kRead : proxy::Port::kWrite);
   FENCELINE_ASSERT(relay.attach_server(make_movable_report()).has_value());
-  // What the current server has received of the active request.
+  // What the current server has received of the client's active request.
   std::string request;
   Result<SessionRelay::Event> event = SessionRelay::Event::kNone;
   while (provider.remaining_bytes() > 0 && event && *event != SessionRelay::Event::kEnd) {
@@ -52,8 +66,12 @@ void check_input(std::string_view input) {
     if (action == 0) {
       append_fuzzed_bytes(provider, "QPBDECSHFXdcf", relay.client_input);
       if (!relay.has_active_request()) request.clear();
+      std::string consumed_input = relay.client_input;
       event = relay.forward_client_input(true);
-      request += std::exchange(relay.server_output, {});
+      consumed_input.resize(consumed_input.size() - relay.client_input.size());
+      // An error or Terminate ends the session, and leaves the input unchanged.
+      if (event == SessionRelay::Event::kNone)
+        request += take_forwarded_input(relay, consumed_input);
     } else if (action == 1) {
       append_fuzzed_bytes(provider, "123tTnDCEGNSxyZ", relay.server_input);
       event = relay.forward_server_input();
