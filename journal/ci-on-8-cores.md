@@ -39,14 +39,20 @@ One run each at `eecd4160` and the commits just after it, on a 32-core AMD EPYC 
 | Lint | 58 (formerly about 170) | |
 | `make test`, 4,400 cases | 84 | 14.7, with 12 workers |
 | MinIO: all; a quarter | 53; 20 | 5.2, with 4 workers |
-| TSan: all; a quarter | About 190 (stopped after 60%); 80 | 13.1, with 6 workers |
-| ASan: a quarter | 63 | 13.1, with 6 workers |
+| TSan: all, at `a0147201`; a quarter | 219; 80 | 13.1, with 6 workers |
+| ASan: all, at `a0147201`; a quarter | 165; 63 | 13.1, with 6 workers |
 
-With every cache warm, the complete suites alone would take about an hour of 8 fully used cores, and a changed header adds up to 43 minutes. So below 16 cores, the three suites
+With every cache warm, the complete suites alone would take 65 minutes of 8 fully used cores, and a changed header adds up to 43 minutes. So below 16 cores, the three suites
 that repeat `make test` run a fixed quarter of each file's cases. All unit tests still run under both sanitizers, and no test changed. The other cases run with `--complete` or on a larger machine.
 A sample that rotates with the commit would cover more over time, but a commit's result would then depend on its hash.
 
 **A machine without any cache needs about 700 CPU minutes, which is at the limit.** Build once before the first timed run.
+
+## On 32 cores
+
+At `a0147201`, the complete suites passed on the 32-core machine in 41 minutes, with all three builds and lint compiled again, but without the model, demo, package and client stages.
+The two sanitizer suites took 9.6 and 14.5 minutes in sequence, and `make test` 9.2. With warm caches that is about 34 minutes (calculated), so target T20's 30 is missed.
+The suites need 520 CPU minutes, or 16 minutes of 32 cores. A third of the sanitizers' time is in the kernel, probably for the start of processes, so shared clusters are the next thing to try.
 
 ## Lost leases
 
