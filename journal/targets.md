@@ -35,10 +35,10 @@ The figures of `058d77a2` come from model-run measurements, most of them with th
 | T3 | Reads on demand for each base query | ≤ 0.082 | 0.094, one run | `a0147201` |
 | T11 | Cached lookups for each CPU second, against PostgreSQL | ≥ 3 × | 1.9 × | `058d77a2` |
 | T14 | CPU time of a pooled lookup, paced; saturated | ≤ 1.4 × the floor of 141; 72 µs | 259; 172 µs | `058d77a2` |
-| T20 | `.ci/run` on 32 cores | ≤ 30 min | 42–48 min | `058d77a2` |
+| T20 | `.ci/run` on 32 cores | ≤ 30 min | About 34 min, calculated from [its stages](ci-on-8-cores.md#on-32-cores) | `a0147201` |
 | T21 | T14, paced, when a proxy routes to the owner | ≤ 0.5 × PostgreSQL | Not measured | |
 | T22 | `month-end` on 40 separate replicas of 2 cores | ≤ 1.2 × the p99 on 4 cores | Collapses | `058d77a2` |
-| T23 | A takeover at 250 TB on `s3-cold` | No planned byte moves | The plan is emptied | `058d77a2` |
+| T23 | A takeover at 250 TB on `s3-cold` | No planned byte moves | The plan was emptied; not measured since the fix of A116 | `058d77a2` |
 | T24 | Resident lookups during a fill, p99; the fill's CPU time for each GB | ≤ 10 ms; ≤ 5 s | 10–101 ms; 10–13 s | `058d77a2` |
 | T25 | A simulated cold start of 250 TB: half of the base load; all | 15; 50 min | All after 47 min, without the CPU cost | `058d77a2` |
 | T26 | Reports over 10 times `--query-memory` | They finish, twice as fast as PostgreSQL | They fail | `058d77a2` |
