@@ -87,9 +87,15 @@ TEST_F(ObjectCacheTest, merges_concurrent_misses_and_applies_deadline_to_each) {
 
 TEST_F(ObjectCacheTest, does_not_queue_lookup_behind_scan) {
   hold_store_reads();
-  abandon_read(RequestClass::kScan);
-  abandon_read(RequestClass::kLookup);
-  wait_until([&] { return store_.get_read_count() == 2; });
+  // A call whose deadline expires before it reaches the event loop starts no read.
+  wait_until([&] {
+    abandon_read(RequestClass::kScan);
+    return store_.get_read_count() == 1;
+  });
+  wait_until([&] {
+    abandon_read(RequestClass::kLookup);
+    return store_.get_read_count() == 2;
+  });
   release_.set({});
   expect_ok(read_extent(extent_));
 }
